@@ -81,21 +81,29 @@ impl Engine {
         Ok(is_decisive.then(|| levels.clone()))
     }
 
-    /// Whether the state after `event` is a guess. A missed redaction does not make it one while we are out of
-    /// the room, since there is no witness to ask.
+    /// Whether the state after `event` is a guess. A missed redaction makes it one only once we have joined
+    /// again, since until then no witness can clear the event.
     pub(crate) fn leaves_state_in_doubt(&mut self, event: EventIndex) -> Result<bool> {
-        let mut next = Some(event).filter(|_| self.is_absent());
-        while let Some(index) = next
-            && self.is_doubtful(index)?
-        {
-            let event = self.buffer.event(index)?;
-            if !is_levels(&event) || self.levels_to_strip_for(&event)?.is_some() {
-                return Ok(false);
-            }
-            let cited = AuthEvents::load(&self.buffer, &event.auth)?;
-            next = cited.in_slot(Slot::of(RoomPowerLevels)).map(|it| it.index);
+        if !self.is_doubtful(event)? {
+            return Ok(false);
         }
-        self.is_doubtful(event)
+        let has_returned = self.has_been_absent() && !self.is_absent();
+        let mut unvisited = BTreeSet::from([event]);
+        while let Some(index) = unvisited.pop_last() {
+            if self.is_doubtful(index)? {
+                let event = self.buffer.event(index)?;
+                let cited = AuthEvents::load(&self.buffer, &event.auth)?;
+                let can_be_cleared = match cited.check_cited(self.version, &event.vouched_for()) {
+                    Ok(()) => has_returned || is_levels(&event),
+                    Err(_) => has_returned && self.levels_to_strip_for(&event)?.is_some(),
+                };
+                if !can_be_cleared {
+                    return Ok(false);
+                }
+                unvisited.extend(event.auth.iter());
+            }
+        }
+        Ok(true)
     }
 
     /// An intact copy may have cleared a listed event.
