@@ -88,9 +88,19 @@ fn a_banned_user_gets_nothing_shown_not_even_by_way_of_a_join_that_waits() {
 
 #[test]
 fn what_a_banned_user_got_shown_under_partial_state_is_withdrawn_though_its_parent_is_lost() {
+    assert_only_mallorys_early_message_is_withdrawn_after(FOUNDER, "ban");
+}
+
+#[test]
+fn what_a_user_who_left_before_our_join_got_shown_is_withdrawn_though_its_parent_is_lost() {
+    assert_only_mallorys_early_message_is_withdrawn_after(MALLORY, "leave");
+    assert_only_mallorys_early_message_is_withdrawn_after(FOUNDER, "leave");
+}
+
+fn assert_only_mallorys_early_message_is_withdrawn_after(sender: &str, membership: &str) {
     let mut model = room();
     let her_join = model.order[model.order.len() - 2].clone();
-    model.add(member(FOUNDER, MALLORY, "ban"));
+    model.add(member(sender, MALLORY, membership));
     chatter(&mut model);
     let mut server = ada_joins(&mut model);
     let (start, old_auth) = (model.order.len(), [her_join]);

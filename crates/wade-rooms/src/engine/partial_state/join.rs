@@ -357,7 +357,7 @@ impl Engine {
         self.join.resync = None;
         let join = self.buffer.event(partial.join)?;
         self.pending.stop_waiting(&join);
-        self.withdraw_early_messages_of_the_banned()?;
+        self.withdraw_early_messages_of_those_who_were_out()?;
         for &event in without_state {
             if self.buffer.meta(event)?.under_full_state.is_none() {
                 self.keep_as_shown_early_or_withdraw(event)?;

@@ -22,7 +22,7 @@ use std::{
 };
 
 use ruma::{EventId, OwnedEventId, events::TimelineEventType};
-use wade_graph::{AuthEvents, Event, EventIndex, Graph, Membership, Slot};
+use wade_graph::{AuthEvents, Event, EventIndex, Graph, Membership, Slot, cites};
 use wade_store::rooms::{Display, EventMeta};
 
 use super::{authorize::AuthMode, early_order::Unshown};
@@ -142,20 +142,36 @@ impl Engine {
         self.reconcile(&stored, Finding::CurrentState { is_allowed })
     }
 
-    /// Partial state may have omitted a ban, and the state before an early message may never come.
-    pub(crate) fn withdraw_early_messages_of_the_banned(&mut self) -> Result<()> {
+    /// Partial state may have omitted a ban or a leave, and the state before an early message may never come.
+    pub(crate) fn withdraw_early_messages_of_those_who_were_out(&mut self) -> Result<()> {
         for id in self.pending.ids() {
             let Some((index, meta)) = self.buffer.find_meta(&id)? else { continue };
             if meta.shown_early.is_some() && meta.log_index.is_none() {
                 let event = self.buffer.event(index)?;
-                let member =
-                    self.current.state().get(&self.buffer, Slot::member(event.sender()))?;
-                if member.is_some_and(|it| it.membership == Some(Membership::Ban)) {
+                if self.is_from_one_who_was_out(&event)? {
                     self.reconcile(&event, Finding::CurrentState { is_allowed: false })?;
                 }
             }
         }
         Ok(())
+    }
+
+    /// Whether the sender is banned, or the join that `message` cites had ended before ours. A later leave
+    /// says nothing, since the message may have come before it.
+    fn is_from_one_who_was_out(&mut self, message: &Event) -> Result<bool> {
+        let slot = Slot::member(message.sender());
+        let Some(member) = self.current.state().get(&self.buffer, slot)? else { return Ok(false) };
+        if member.membership == Some(Membership::Ban) {
+            return Ok(true);
+        }
+        let cited = AuthEvents::load(&self.buffer, &message.auth)?;
+        let join = cited.in_slot(slot).and_then(|it| it.entry());
+        let at_our_join = self.state_at_start_of(self.log.participation())?;
+        let Some((join, at_our_join)) = join.zip(at_our_join) else { return Ok(false) };
+        Ok(member.membership != Some(Membership::Join)
+            && !self.is_boundary_event(message)
+            && at_our_join.known().get(&self.buffer, slot)? == Some(member)
+            && cites(&self.buffer, member, join)?)
     }
 
     /// Any other message waits without a row, so that it has its place in the timeline once its state is known.
