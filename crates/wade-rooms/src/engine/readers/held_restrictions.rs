@@ -143,8 +143,13 @@ impl Engine {
     pub(crate) fn settle_restriction(&mut self, event: &Event, verdict: Verdict) -> Result<()> {
         let Some(restriction) = Restriction::of(event) else { return Ok(()) };
         let target = event.target().filter(|&it| self.join.is_partial() && it != event.sender());
-        // A bridge may pass the removal of our user, and a forgery may undo it.
         let is_ours = target.is_some_and(|it| it.server_name() == self.identity.server_name);
+        // A bridge may pass the removal of our user, and a forgery may undo it. One from below our join is
+        // no head under any state, so it must not keep them from what follows that join.
+        let may_be_passed = is_ours
+            && (!self.buffer.meta(event.index)?.below_join
+                || self.last_bridge().is_some()
+                || self.buffer.is_from_outside(event.index)?);
         let (is_final, held) =
             (self.buffer.meta(event.index)?.is_rejected(), &mut self.restrictions);
         // Until a costly fork is resolved, the current state may lack even an accepted one.
@@ -156,9 +161,9 @@ impl Engine {
         if verdict == Verdict::Accepted {
             held.note_stored(event);
         }
-        if (verdict == Verdict::Rejected || is_ours) && !is_final {
+        if (verdict == Verdict::Rejected || may_be_passed) && !is_final {
             held.keep_until_full_state(event);
-        } else if verdict == Verdict::Accepted && target.is_some() {
+        } else if verdict == Verdict::Accepted && target.is_some() && !is_ours {
             held.recent_removals.extend(event.entry());
         }
         Ok(())
