@@ -178,6 +178,17 @@ The arbiter is asked after 30 s, so a gap that closes costs nothing, and again a
 
 ### What is left
 
+The simulator, with `--twists invented-parents,join-rules,quarrel`, shows far less gain than the engine's test. Each range was played once on each build, and a seed goes differently on each, so the counts are too small to prove much.
+
+| Seeds | Failures at d993fb32 | At 5c0ff3da |
+|---|---|---|
+| 3100000..3100300, on which the rule was developed | 5, in all of which some server differs | 1, in which some do |
+| 3200000..3200300, new | 10, and in 6 some server differs | 8, and in 3 some server differs |
+
+In 3100011 several servers were not moved by the arbiter's state, probably because it lacked what a known parent has: the arbiter had guarded it late. That test and the guard conflict.
+In 3200070 the server that differs is plain, and had the event from before its join. In 3200199 and 3200274 the difference is in a state at a dummy event that merges the gap. None of the three is traced further,
+nor are a leak (3200174), an unserved and a hidden message (3200086, 3200213), and a passive server that was left joined (3200291).
+
 Without an arbiter, A may lack a demoted moderator's ban that B has. To A, B looks like the accomplice of a forger. To B, A looks like a member that lies by omission. We offered that as a limit, and a second reader refused it:
 B could drop the ban and break no promise, since any member can undo it by a fork (P9). It is ruling 9 that makes B keep it. So this stays a known issue.
 The next step would be to go on down the ranks, with the guard, and to let a resident take back the state that it gave for a join.
