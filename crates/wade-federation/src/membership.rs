@@ -17,6 +17,7 @@ mod omitted;
 mod state_sieve;
 mod sticky;
 mod stuck_gaps;
+mod tellers;
 mod told_states;
 mod unasked_backfill;
 

@@ -4,9 +4,9 @@ use std::{collections::BTreeSet, hash::Hash, mem, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use quick_cache::sync::Cache;
-use ruma::{EventId, OwnedEventId, OwnedServerName};
+use ruma::{OwnedEventId, OwnedServerName};
 use tokio::time::{self, Instant};
-use wade_graph::{EventHash, FullState};
+use wade_graph::EventHash;
 use wade_resync::{
     failure::{Failure, RemoteError, Result},
     peer_client::{PROMPT_PAGE, PeerClient},
@@ -19,6 +19,7 @@ use super::{
     history_sources::SERVERS_TO_TRY,
     left_out_branches::{CheckedPage, CutPages, SLOW_PAGE, ask_for_frontier},
     stuck_gaps::Place,
+    tellers::Tellers,
     told_states::learn_state,
 };
 
@@ -394,6 +395,7 @@ impl Remote {
         };
         let (mut added, mut asked, mut read_from, mut pages_ahead) = (0, None, None, 0);
         let is_short = has_a_short_history(room);
+        let mut tellers = Tellers::default();
         history.avoids_estimates = true;
         loop {
             let outcome = match purpose {
@@ -419,7 +421,12 @@ impl Remote {
                     continue;
                 }
             }
-            if stop == Stop::Ancestors {
+            if stop == Stop::Disputed {
+                tracing::debug!(room = %room.id(), %server, %event, "a page's states reject its event");
+                history.doubts_states = self.retell(room, &mut tellers, history).await?;
+                asked = None;
+                continue;
+            } else if stop == Stop::Ancestors {
                 self.look_for_lost_settings(source, participation, history).await?;
                 history.avoids_estimates = false;
                 continue;
@@ -429,12 +436,13 @@ impl Remote {
                 // The room will record it, and go by it from then on.
                 Stop::UnconfirmedAuth => learn_state(source, &event).await.map(Some),
                 Stop::Verdict => {
-                    self.told_state(room, room.read(View::tellers_of_verdicts).await?, &event).await
+                    let witnesses = room.read(View::tellers_of_verdicts).await?;
+                    self.told_state(room, &mut tellers, witnesses, &event).await
                 }
-                Stop::Visibility | Stop::Ancestors => {
+                Stop::Visibility | Stop::Ancestors | Stop::Disputed => {
                     let giver = server.clone();
-                    let tellers = room.read(move |view| view.tellers_for(participation, giver));
-                    self.told_state(room, tellers.await?, &event).await
+                    let servers = room.read(move |view| view.tellers_for(participation, giver));
+                    self.told_state(room, &mut tellers, servers.await?, &event).await
                 }
             };
             let state = match state {
@@ -456,7 +464,8 @@ impl Remote {
                 }
                 (Stop::UnconfirmedAuth, None) => history.disowned.push(event),
                 (Stop::Verdict, state) => _ = history.states.insert(event, state),
-                (Stop::Visibility | Stop::Ancestors, state) => {
+                (Stop::Visibility | Stop::Ancestors | Stop::Disputed, state) => {
+                    history.doubts_states |= state.is_some();
                     if state.is_none() && pages_ahead < MAX_PAGES_AHEAD {
                         pages_ahead += 1;
                         self.fetch_history(source, vec![event.clone()], SLOW_PAGE).await?;
@@ -465,28 +474,6 @@ impl Remote {
                 }
             }
         }
-    }
-
-    /// The state before `event`. `None` if none of the `tellers` knows it.
-    async fn told_state(
-        &self,
-        room: &Room,
-        mut tellers: Vec<OwnedServerName>,
-        event: &EventId,
-    ) -> Result<Option<FullState>> {
-        let mut outcome = Ok(None);
-        tellers.sort_by_cached_key(|server| self.silent.includes(server));
-        for teller in tellers.into_iter().take(SERVERS_TO_TRY) {
-            match self.told.state_before(&self.peer_clients.source(room, teller), event).await {
-                Err(failure) if failure.refusal().is_some() => {}
-                Err(failure) => {
-                    self.silent.note(&failure);
-                    outcome = Err(failure);
-                }
-                state => return state,
-            }
-        }
-        outcome
     }
 
     async fn fetch_history(

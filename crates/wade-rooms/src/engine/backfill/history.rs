@@ -68,6 +68,8 @@ pub struct History {
     pub unusable: BTreeMap<OwnedEventId, Vec<OwnedEventId>>,
     /// Something can still be done to spare this page an estimate. See [`Stop::Ancestors`].
     pub avoids_estimates: bool,
+    /// Another witness may yet be asked for the `states`. See [`Stop::Disputed`].
+    pub doubts_states: bool,
     pub giver: Giver,
     /// It is from our store, and a peer may yet give what it lacks. So it ends where it lacks an event.
     pub awaits_peers: bool,
@@ -113,6 +115,9 @@ pub enum Stop {
     /// An estimate forbids this message, and the peer has not said that it rejects it. A witness's word on
     /// the state decides, and belongs in [`History::states`].
     Verdict,
+    /// The peer gave this event as accepted, and yet [`History::states`] lead to its rejection. Replace
+    /// them with another witness's, or clear [`History::doubts_states`].
+    Disputed,
     /// Later events cite it, and it may be forged. [Supply](crate::Room::supply_state) the state,
     /// or disown it.
     UnconfirmedAuth,

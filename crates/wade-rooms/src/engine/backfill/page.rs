@@ -26,6 +26,8 @@ pub(super) struct Page<'a> {
     with_ancestors: Vec<Arc<Event>>,
     /// A shallower event is not read without its state.
     varies_below: u64,
+    /// See [`Stop::Disputed`]. It may be a setting, so none of the page is judged meanwhile.
+    disputed: Option<OwnedEventId>,
 }
 
 pub(super) enum Judgement {
@@ -59,12 +61,33 @@ impl Engine {
             }
             _ => u64::MAX,
         };
-        Ok(Page { history, auth, events, with_ancestors, varies_below })
+        let disputed = self.find_disputed(&auth, history, &events)?;
+        Ok(Page { history, auth, events, with_ancestors, varies_below, disputed })
+    }
+
+    fn find_disputed(
+        &mut self,
+        auth: &BackfillAuth,
+        history: &History,
+        events: &[Arc<Event>],
+    ) -> Result<Option<OwnedEventId>> {
+        for event in events.iter().filter(|_| history.doubts_states) {
+            if auth.is_allowed.get(&event.index) == Some(&false)
+                && !auth.is_disowned(event)
+                && !self.buffer.meta(event.index)?.is_rejected()
+            {
+                return Ok(Some(event.id().to_owned()));
+            }
+        }
+        Ok(None)
     }
 
     /// For one of the events of `page`.
     pub(super) fn judge(&mut self, page: &mut Page, event: &Event) -> Result<Judgement> {
-        let Page { history, auth, with_ancestors, varies_below, .. } = page;
+        let Page { history, auth, with_ancestors, varies_below, disputed, .. } = page;
+        if let Some(disputed) = disputed {
+            return Ok(Judgement::Needs(disputed.clone(), Stop::Disputed));
+        }
         let may_be_estimated = event.depth() >= *varies_below;
         let state = match auth.states[&event.index].clone() {
             Ok(before) => RoomState::Full(full(before)),
