@@ -83,6 +83,12 @@ The debug logs then showed that all of the lost events had got their states, fro
 
 A Wade server's request counts only for the short list. For any stored event, a member could fill an honest author's quota with them.
 
+## A message that only came with a page
+
+In the simulator's seed 4002911 a newcomer stored three messages from a page, whose giver then lost its disk. An ancestor was destroyed too, so they never got a state or a row. They were no tips, and
+every request for them was denied for good. A member's request now has the state sought for any message without a row, as for a tip. To do that for estimated rows too would let any member
+have us fetch a state for each message of a long history.
+
 ## Whether it still stands
 
 Yes. An event whose only copy came in the answer to a join that never completed becomes a tip when a later join has full state. Finding it means reading

@@ -83,17 +83,15 @@ async fn find_copy(
     if awaits_witnesses { Err(wade_rooms::Error::PartialState.into()) } else { Ok(copy) }
 }
 
-/// A Wade server asks for those of our tips that it lacks, and asks again until it has them.
+/// A Wade server asks for the tips and the parents that it lacks, and asks again until it has them.
 async fn seek_state_if_owed(
     room: &Room,
     server: OwnedServerName,
     id: OwnedEventId,
 ) -> wade_rooms::Result<()> {
     let find = move |view: &View| -> wade_rooms::Result<_> {
-        let Some(tip) = view.find(&id)?.filter(|it| view.is_tip(it.hash())) else {
-            return Ok(None);
-        };
-        Ok(view.needs_state_for(&server, &tip)?.then_some(tip.index))
+        let Some(event) = view.find(&id)? else { return Ok(None) };
+        Ok(view.seeks_state_on_request(&server, &event)?.then_some(event.index))
     };
     match room.read(find).await? {
         Some(tip) => room.seek_state_of_tip(tip).await,

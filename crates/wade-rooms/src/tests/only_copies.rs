@@ -58,8 +58,7 @@ fn ask_peers(server: &mut Server, model: &Model, lack: &[OwnedEventId]) {
 fn find_lacking(server: &mut Server, peer: &str, tip: &OwnedEventId) {
     let view = server.view();
     let event = view.find(tip).unwrap().unwrap();
-    if view.is_tip(event.hash()) && view.needs_state_for(peer.try_into().unwrap(), &event).unwrap()
-    {
+    if view.seeks_state_on_request(peer.try_into().unwrap(), &event).unwrap() {
         server.engine.seek_state_of_tip(event.index).unwrap();
         server.run();
     }
@@ -172,4 +171,20 @@ fn a_late_message_whose_parent_is_lost_is_passed_on_without_its_content() {
 
     assert!(server.tips_for("hub").contains(&late[1]));
     assert!(!server.serves("hub", &late[1]));
+}
+
+#[test]
+fn messages_that_only_came_with_a_page_are_given_to_a_member_that_asks_for_them() {
+    let mut model = room();
+    let late = unheard(&mut model, 3);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    server.store_outliers(&model, late.clone());
+    ask_peers(&mut server, &model, &late);
+
+    find_lacking(&mut server, "hub", &late[2]);
+    server.fetch_all(&model);
+    ask_peers(&mut server, &model, &late);
+
+    assert!(late.iter().all(|id| server.serves("hub", id)));
 }

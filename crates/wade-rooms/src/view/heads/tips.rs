@@ -64,9 +64,12 @@ impl View {
         Ok((owed, put_off))
     }
 
-    /// Whether `event` is in the short list of the tips that are not pending.
-    pub fn is_tip(&self, event: EventHash) -> bool {
-        self.status.tips.lasting.server_of(event).is_some()
+    /// Whether a request of `server` for `event` is to have its [state sought](Self::needs_state_for). That is so
+    /// where ours may be the only copy: for a listed tip, and for an event that has no row even in our history.
+    pub fn seeks_state_on_request(&self, server: &ServerName, event: &Event) -> Result<bool> {
+        let is_tip = self.status.tips.lasting.server_of(event.hash()).is_some();
+        Ok((is_tip || self.meta(event.index)?.log_index.is_none())
+            && self.needs_state_for(server, event)?)
     }
 
     /// Whether `server` is owed `tip`, and we withhold it because we never learnt the state before it. Most such
