@@ -78,6 +78,25 @@ Re-authorization applies both methods again to every row that has no verdict und
 participations which ended under partial state, however often the state at the join is corrected. Where visibility has varied,
 the states that such a participation only assumed are asked for after all, since they decide who may see its events.
 
+### A page's state that rejects the page
+
+In a long history the state at a page was one server's word, and nothing ever checked it. In the simulator's seed 4003328 a lying resident left out members. So all their events in the page were rejected,
+among them a change of the history visibility to `joined`. Honest messages stayed hidden, and a later server was given one by the older, open setting.
+
+| | |
+|---|---|
+| Give no peer a message that its own state rejects | Not built. It hides the honest messages all the same, and leaks those of a member whom the lie keeps. |
+| Ask a second witness for every state | Not built. It doubles the cost of each such page, which is tens of megabytes from a plain peer. |
+| Refuse the page | Not built. Where honest servers do serve an event that we reject, no page would ever do. |
+| **Ask the next witness if the states reject an event that the page gave as accepted** | Honest pages cost nothing more. Up to five witnesses are heard, and the last word stands. |
+
+A lie that rejects nothing in its page, such as an older and more open setting, is still not noticed. Nor is a witness that was out of reach asked later.
+
+### An estimate that outlived the history
+
+In seed 4001375 a server had fetched the room's whole history to check its state, and still withheld a hidden message, whose row had only an estimate. Estimates were replaced only when a scroll reached the room's creation.
+The check now replaces those that it can. In a long history such a message is still given to nobody.
+
 ### Redactions (`095c127`)
 
 A demoted moderator can give a redaction old parents and old auth events ([following synapse](following-synapse.md)).

@@ -383,3 +383,25 @@ fn an_old_message_is_shown_again_if_it_crossed_a_ban_that_partial_state_omitted(
 
     assert_eq!(seen_by_ada(&server).iter().filter(|&id| *id == said).count(), 1);
 }
+
+#[test]
+fn an_estimate_is_replaced_once_the_whole_history_is_fetched_to_check_the_state() {
+    let mut model = room();
+    chatter(&mut model);
+    let page = ["One", "Two"].map(|it| model.add(message(MALLORY, it)));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    read_page(&mut server, &model, &page, &[]);
+    let is_estimated = |server: &Server| {
+        let view = server.view();
+        let event = view.find(&page[0]).unwrap().unwrap();
+        view.log_entry(event.index).unwrap().unwrap().state.is_partial()
+    };
+    assert!(is_estimated(&server));
+
+    server.store_outliers(&model, model.order.clone());
+    server.engine.derive_supplied_states().unwrap();
+    server.run();
+
+    assert!(!is_estimated(&server));
+}

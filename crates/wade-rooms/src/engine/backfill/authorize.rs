@@ -8,6 +8,7 @@
 use std::{
     collections::{BTreeSet, HashMap},
     ops::Range,
+    sync::Arc,
 };
 
 use ruma::{OwnedEventId, api::Direction};
@@ -273,6 +274,18 @@ impl Engine {
         let all =
             cache.store.log(cache.number, rows, Direction::Forward, Display::Hidden, MOST_DERIVED);
         let estimates = Vec::from_iter(all?.into_iter().filter(|row| self.is_estimate(row)));
+        self.reauthorize_rows_of_history(&estimates, None)
+    }
+
+    /// The same for `events` whose ancestors have all been stored for another purpose.
+    pub(crate) fn replace_estimates_of(&mut self, events: &[Arc<Event>]) -> Result<()> {
+        let mut estimates = Vec::new();
+        for event in events {
+            estimates.extend(self.row_of(event.index)?.filter(|row| {
+                row.log_index < LogIndex::start_of(row.log_index.participation())
+                    && self.is_estimate(row)
+            }));
+        }
         self.reauthorize_rows_of_history(&estimates, None)
     }
 

@@ -67,6 +67,10 @@ impl Engine {
             self.overrule_supplied_state(event, derived, Some(derived))?;
             self.supplied.remove(event);
         }
+        if !self.join.is_partial() {
+            past.retain(|event| auth.state_before(event.index).is_some());
+            self.replace_estimates_of(&past)?;
+        }
         Ok(corrected)
     }
 
