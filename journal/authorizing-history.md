@@ -88,7 +88,9 @@ among them a change of the history visibility to `joined`. Honest messages staye
 | Give no peer a message that its own state rejects | Not built. It hides the honest messages all the same, and leaks those of a member whom the lie keeps. |
 | Ask a second witness for every state | Not built. It doubles the cost of each such page, which is tens of megabytes from a plain peer. |
 | Refuse the page | Not built. Where honest servers do serve an event that we reject, no page would ever do. |
-| **Ask the next witness if the states reject an event that the page gave as accepted** | Honest pages cost nothing more. Up to five witnesses are heard, and the last word stands. |
+| **Ask the next witness if the states reject an event that the page gave as accepted** | Honest pages cost nothing more. The witnesses are asked in turn, and the last word stands. |
+
+At first only five were asked, and the seed still failed: those were the liar, two that were down and two that could not tell.
 
 A lie that rejects nothing in its page, such as an older and more open setting, is still not noticed. Nor is a witness that was out of reach asked later.
 

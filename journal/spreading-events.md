@@ -88,6 +88,7 @@ A Wade server's request counts only for the short list. For any stored event, a 
 In the simulator's seed 4002911 a newcomer stored three messages from a page, whose giver then lost its disk. An ancestor was destroyed too, so they never got a state or a row. They were no tips, and
 every request for them was denied for good. A member's request now has the state sought for any message without a row, as for a tip. To do that for estimated rows too would let any member
 have us fetch a state for each message of a long history.
+Seed 4005842 still fails, since there the others ask only by `/backfill`. Newcomers ask each other for pages all the time, so that needs a measurement of its cost first.
 
 ## Whether it still stands
 

@@ -55,7 +55,6 @@ impl Remote {
     ) -> Result<bool> {
         let mut witnesses = room.read(View::tellers_of_verdicts).await?;
         witnesses.retain(|server| !self.silent.includes(server) && *server != room.status().us);
-        witnesses.truncate(SERVERS_TO_TRY);
         witnesses.retain(|server| !tellers.heard.contains(server));
         for witness in witnesses {
             tellers.heard.push(witness.clone());
