@@ -92,7 +92,8 @@ among them a change of the history visibility to `joined`. Honest messages staye
 
 At first only five were asked, and the seed still failed: those were the liar, two that were down and two that could not tell.
 
-A lie that rejects nothing in its page, such as an older and more open setting, is still not noticed. Nor is a witness that was out of reach asked later.
+A lie that rejects nothing in its page, such as an older and more open setting, is still not noticed. Nor is a witness that was out of reach asked later, and so one of four schedules of that seed still leaks.
+The next step is to refuse a page whose states reject an event that we have accepted under full state, unless a second witness bears them out.
 
 ### An estimate that outlived the history
 
