@@ -86,11 +86,69 @@ in resolution (P9). The servers lose nothing, because ruling 9's guard fills tha
 
 No such state decides who may read, since a server's own state standing in is how W33 leaked.
 
-| seed | cause |
+## The old plots, played again
+
+The builds on which the untraced seeds had failed were gone. So each plot was played in 14 schedules at `d993fb32`. Five of the 14 plots failed in some way, and a sixth, 3100003, only by a fault of the check.
+That is 18 failures in 196 runs, where new seeds give one in 270. Old failed plots are thus the cheapest place to look.
+
+| plot | fails in | cause | outcome |
+|---|---|---|---|
+| 2004627 | 5 | A leak, and not the old failure. Where no witness can tell a state, a reader needs the same join at a known ancestor and now. A change of name that crossed a kick met that test. | Mended: a removal that the message is seen to follow closes it. None of the 14 fails. |
+| 2001850 | 1 | A peer's state on a branch beside our join had a later member of a dead server. An honest witness lacked that there, and lacked the key, so we took the member for a forgery everywhere. | Mended: what is in the state at our join is judged only there. |
+| 2003689 | 1 | We had put this down to limit 8, wrongly. The state at the join was true. The forged levels came with a state behind an invented parent from before the join. | [the arbiter](told-states.md) |
+| 2004059, 3100159 | 2, 4 | States differ in plots with invented parents. Not traced further. | Neither has split since the arbiter. |
+| 3100003 | 5 | A passive server held the join rule to which its user's join had lost, and did not act on it (limit 4). The check excused only a leave or a ban. | The join must now lose among the events that this server holds. None of 7 fails. |
+| 2000763 | 0 | By the old log, the resident told a false state behind its own invented parent (P4). | a limit |
+| 68, 2001200, 2001817, 2003489, 2003492, 2003807, 2600190 | 0 | 2001200 was [mended](told-states.md). The last five were probably the oracle's missing history. The log of 68 ends before its failure, a message that was not shown, so that cause is lost. | |
+
+## A sweep of 8,860 seeds
+
+Seeds from 4000000 were played with `--twists any`, in blocks of 100, each on the latest build. The aim was 20,000. Seven cores did not reach that in two hours, since they also served the compilers.
+
+| build | seeds | failed |
+|---|---|---|
+| `d993fb32` | 4,600 | 14 |
+| `5c5500dc` | 1,900 | 9 |
+| `dcd85fc8` | 1,400 | 3 |
+| `cfd5b609` | 960 | 7 |
+
+Only the last build has all the fixes of leaks marked "mended" below, and none of its failures is a leak. The limits that seeds met were `UnnamedCopy` 596, `FalseWitness` 10, `LostKey` 4, `OpenRoom` 2, `LostParent` 1.
+
+| seeds | cause | outcome |
+|---|---|---|
+| 4002351, 4002688, 4004106 | Leaks. Under partial state a forged ban of a moderator undid that moderator's kick or ban, and its target read on. | mended, as below |
+| 4001223, 4004277, 4005344, and probably 4005981 | Leaks. A fork from old parents brought a departed user's join into a partial state. Their server was sent our messages, though we held the ban or the leave. | mended, as below |
+| 4005447, 4002860, 4006311 | Leaks. A page of history took the resident's stale state behind an invented parent, though the other parent closed the message. Live events had a test for that, and pages did not. | mended |
+| 4003328, 4008735 | A lying resident's state for a page had a setting rejected. That leaked a message in the first, and hid one in the second. | a known issue |
+| 4006523 | A leak. A newcomer's message merged a fork in which another server's only join lost. Partial state cannot tell a lost member from an omitted one, so that server was sent the message. | a known issue |
+| 4006024 | The liar's own message was shown, by a state that an honest witness told behind the invented parent. That witness probably had it from the liar. | P4 |
+| 4002364 | A user's own leave lost in resolution, and partial state could not sign it again. After they rejoined, their sync lacked the room's state. | mended |
+| 4004651 | In a large room the only honest witness died, and two deceived ones agreed on a stale member. A later server had the truth, and is heard only where nobody confirms the state at our join. | a known issue |
+| 4004473 | As 2003689. | [the arbiter](told-states.md) |
+| 4001873, 4002346, 4005356 | States differ in a seed with invented parents, before the arbiter was built. Not traced further. | probably the same |
+| 4007914, 4008653 | With the arbiter. A passive server that had joined again kept entries which the others had lost in a merge behind an invented or lost parent. | a known issue |
+| 4006527, 4008386 | All servers agree behind several invented parents, on a state that the oracle does not allow. Probably it lacks the history in which they filled those states. | not traced to the end |
+| 4001375, 4002911, 4005842 | A server held a message only from a page of history, with no state for it, and gave it to nobody. | The first two have fixes of their own, and the third is a known issue. |
+| 4004218 | A later user of a server was not shown a shared message whose state was a settled guess, by our reading of the log. | P8 |
+| 4005517 | The founder, which was the only honest witness, died before it could correct the liar. | limit 8 |
+| 4008927 | A user's first join got no answer, and their second succeeded. The first was given up while a forged ban had them out, which was recorded as their own departure. So at full state we signed their leave. | a known issue |
+| 4007988 | A member pushed a fork from old parents to a passive server alone. It put that server's user out, and nobody could fetch it. | P6, P9 |
+| 4006630, 4008224 | A latecomer lacks a dead server's member, in a seed that has met `LostKey`. The check excuses that only for earlier members. | P3 |
+
+The plots of the 11 mended seeds, and those of 2001850, 4004473, 4001873 and 4002346, pass in four schedules each at `cfd5b609`. That proves little, since we do not know how many schedules failed before. Each mended story is a test that failed without its fix.
+Other schedules of 4003328 failed in two more ways. A deceived witness without a dead server's key had that server's invite rejected (P3). And a server rejected its own join to a restricted room by the liar's state, and stayed out.
+
+### A removal that partial state does not count
+
+Seven leaks had one cause. Ruling 16 withholds from a reader whose removal we hold, "even pending or provisionally rejected", and the code had just those two cases. But a removal can also be set aside, or lose in a provisional resolution,
+or be older than our join and so in no state at all. Our first fix added only the first of these, and the other two turned up within 2,000 seeds.
+
+| option | verdict |
 |---|---|
-| 2001817, 2001850, 2003489, 2003492, 2003807, 2004059, 2600190 | Probably the above. They have an invented parent, and their builds are gone. |
-| 2003689 | The resident put a banned moderator's forged levels into the state at a join. They win in resolution against the true ones that the witnesses tell, and at the greatest depth the history is not fetched (limit 8). |
-| 2004627 | Both witnesses were dead. The one member that knew the state at some old parents was never asked, so a kick and a setting never counted. |
+| Keep every kick and ban on the list of restrictions until full state | Built for our own users, since only later messages are withheld from them. Another server would also be refused the messages from before its removal, which it needs in order to accept that. And a raid would make the list long. |
+| Keep another server's removal when the current state drops it, or never takes it | Built. An honest kick that loses a race makes its server wait for full state. |
+| Entitle no server by a join from before ours | Newcomers of the same storm look just so, and need our messages at once. |
+| When a join brings in an unlisted server, look for a stored event that ends that join | Built. It costs one read for each server that enters. |
 
 ## A seed that failed on one machine only
 
@@ -107,6 +165,11 @@ and the only one that merged both branches was that second kick. It now looks at
 
 About 3 s of CPU on a busy machine: a third until the faults end, a quarter for the silent hour, and the rest for the audit and its second hour. The profile is flat. `malloc` and the switching of threads have about 15% each,
 and SQLite 13%. One arena with a large thread cache, and `SCHED_BATCH` against preemption at each handing of the baton, took a seed from 2.7 to 3.5 s down to 2.4 to 3.4 s (three runs each, by turns). That is within the noise, so neither was kept.
+
+Call graphs later showed what the flat profile had hidden. Each look at a disk made a new copy and ran the schema's 60 scripts, which was 15% of a seed. The last copy is now brought forward.
+In the sweep a seed took 3.5 s on the build before that, and 3.05 and 3.3 s on the next two, which had other changes too and met other loads.
+With `GLIBC_TUNABLES` set to one arena and a large thread cache, three seeds took 17.8 and 20.5 s where they had taken 20.6 and 23.4 s, with the same traces. The sweep ran so.
+A preloaded tcmalloc gained 3% more. But one of 400 seeds overflowed its stack with it and passed without, probably because its locks wait through the simulated `syscall`.
 
 Twelve of the 300 once ended at the limit of 20 s of CPU. We replayed four, and none was spinning: lost parents are sought for the whole virtual hour. There is now one limit, of 240 s.
 
