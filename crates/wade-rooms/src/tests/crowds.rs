@@ -5,7 +5,7 @@ use serde_json::json;
 use wade_store::{Sqlite, Store};
 
 use super::{
-    latecomers::{MALLORY, ada_joins, follow, room},
+    latecomers::{ADA, MALLORY, ada_joins, follow, room},
     model::{FOUNDER, Model, member, message, topic},
     server::{Server, Urgency},
 };
@@ -161,4 +161,25 @@ fn in_a_crowd_a_ban_counts_at_once_though_it_crosses_another_join_of_its_target(
 #[test]
 fn a_ban_that_crosses_a_join_counts_at_once_though_the_crowd_is_costly_to_resolve() {
     assert!(!is_shown_after_a_ban(900));
+}
+
+#[test]
+fn a_server_that_is_out_takes_the_unban_behind_an_unknown_members_message_despite_a_crowd() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let start = model.order.len();
+    let ban = [model.add(member(FOUNDER, ADA, "ban"))];
+    for number in 0..CROWD {
+        model.add_after(message(MALLORY, &number.to_string()), &ban, &[]);
+    }
+    follow(&mut server, &model, start);
+    let unban = model.add_after(member(FOUNDER, ADA, "leave"), &ban, &[]);
+    let join = model.add_after(member("@bo:far", "@bo:far", "join"), &[unban], &[]);
+    let news = model.add_after(message("@bo:far", "Hello"), &[join], &[]);
+
+    server.push(&model, &news);
+    server.fetch_all(&model);
+
+    assert_eq!(server.membership(ADA), wade_graph::Membership::Leave);
 }

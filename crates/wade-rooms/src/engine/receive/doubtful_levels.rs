@@ -51,7 +51,7 @@ impl Engine {
         Ok(())
     }
 
-    fn is_absent(&self) -> bool {
+    pub(super) fn is_absent(&self) -> bool {
         self.log.participation() > 0 && self.announced.local_members() == 0
     }
 

@@ -502,13 +502,17 @@ impl Engine {
     /// A banned user can make new heads on old parents for ever, and no plain peer merges them
     /// away. So in a crowd, an event that the current state would hide is not taken in. And since
     /// resolving the heads takes memory in proportion to the square of their number, there is a
-    /// limit even for valid events.
+    /// limit even for valid events. That is the only one while we are out of the room, since we could then
+    /// never merge the crowd, and our current state may lack an honest sender for good.
     fn bound_on_heads_for(&mut self, event: &Event) -> Result<Option<Bound>> {
         if self.heads.vacancies() > 0 || self.pending.is_needed(event.id()) {
             return Ok(None);
         }
         let (mode, current) = (self.mode(), self.current.state());
-        if mode == AuthMode::Full && self.check_at(mode, event, &event.auth, current)?.is_err() {
+        if mode == AuthMode::Full
+            && !self.is_absent()
+            && self.check_at(mode, event, &event.auth, current)?.is_err()
+        {
             return Ok(Some(Bound::Crowd));
         }
         let is_full = match self.pending.get(event.id()).is_some_and(|it| it.has_waited) {
