@@ -80,8 +80,87 @@ Earlier failures were played again, with the same patience.
 | `everything` 5101 | `e82b1ed2` | only a wait |
 | `liars` 6103 | `e82b1ed2` | a wait, and `shown` for three messages behind an invented parent. They got their verdicts after their reader had left, which fits P8. |
 
+## Seeds 8101 to 8108
+
+Seeds 8101 and 8102 were chosen beforehand, the second for after the fixes. The others filled the time between. Each run was played once, with a patience of 180 s,
+and `upgrades` began with `0def56d0`. The machine had 32 cores and a load of 60 to 185.
+
+| seed | build | stories | kept every promise | broke only a wait | broke more |
+|---|---|---|---|---|---|
+| 8101 | `d993fb32` | all 23 | 18 | `restores` | `backdating`, `liars`, `partitions`, `outsiders` |
+| 8103 | `d993fb32` | all 23 | 17 | `clubs`, `outage` | `backdating`, `liars`, `backlogs`, `censors` |
+| 8104 | `d993fb32` for six, then `5c5500dc` | all 23 | 19 | `proxies`, `rewinds`, `clubs` | `backdating` |
+| 8105 | `5c5500dc` | `censors`, `liars`, `clubs`, `everything`, `rewinds`, `upgrades`, `backlogs` | 4 | | `liars`, `everything`, `censors` |
+| 8106 | `5c5500dc` for two, then `dcd85fc8` | the same seven | 4 | | `censors`, `liars`, `upgrades` |
+| 8107 | `dcd85fc8` | `censors`, `liars`, `clubs`, `partitions` | 3 | | `censors` |
+| 8108 | `dcd85fc8` | `censors`, `liars` | 2 | | |
+| 8102 | `cfd5b609` | all 23 | 17 | `censors`, `rewinds`, `lost-disks`, `outage` | `backdating`, `joins` |
+
+So 84 of 112 runs kept every promise, which is the old rate. Seed 8101 showed no wrong answer about an honest event, and five of the six below came from the seeds that nobody had asked for.
+Fixes went on after `cfd5b609`, and these runs say nothing of them.
+
+### Wrong answers
+
+| run | broken | cause |
+|---|---|---|
+| `censors` 8103 | `same-state`, `right-state` | The levels were [redacted while a server was out](stripped-levels.md#a-redaction-from-our-absence). Back in, it rejected an invite that only their redacted form allows, and differed for good. Mended. |
+| `censors` 8105 | `join-let-in`, `joined-at-home`, `held`, `shown` | The same, but it rejected the next levels, and so every answer to its next join. Each resident had taken that join, and it signed about 75 in five minutes. The cause is mended, and the repeating is not. |
+| `liars` 8103 | `shown` | Seven honest messages behind an invented parent were [hidden for good](who-reads.md#wrong-guesses) from two users who came back. We had put such cases down to P8, but P8 ends when the state settles. Mended. |
+| `censors` 8106 | `shown` | After a partition one server [hid a message](what-was-hidden-stays-so.md#a-whole-stay-in-a-gap) whose sender nobody had removed. The cause that is mended was inferred from the log. |
+| `censors` 8107 | `scroll-order` | A server that was out of the room [passed a stretch of history](the-order-of-history.md#a-late-event-whose-parent-is-lost), and showed it on the next page, 284 events too late. Mended. |
+| `backdating` 8102 | `held` | A newcomer without extensions had the only copies of two messages on old parents. Its user left before their state was found, and after the rejoin it never passed them on. Their senders were out of the room, but an honest late message looks the same. Not traced in the code, and open. |
+
+### What else broke
+
+| runs | broken | why it is not counted above |
+|---|---|---|
+| `upgrades` 8106 | `may-read` | A banned user read 57 messages, on a server that still ran `0def56d0`. Not traced further. No newer build broke that check. |
+| `backdating`, all four | `soft-failed` | It is expected there (P2). These records were not read for it. |
+| `partitions` 8101; `liars`, `backlogs` 8103; `liars`, `everything` 8105; `joins` 8102 | `descends` | Limit 7. Each of the seven was a user's first message after a rejoin, and their old branch had another join rule. In six, to cite it would have changed the reference's state. |
+| `liars` 8103, 8106 | `scroll-order` | P12. Only the liar's own messages of depth 0 were out of place. |
+| `liars` 8101 | `held` | One such message spread only after three minutes. The founder then showed it, but did not serve it before the run ended. We take that for P12 and a wait, and did not trace it. |
+| `outsiders` 8101 | `right-state`, `joined-at-home` | The audit's fault. The last honest event was the leave of a server's last user, and among 27 outsiders' tips the search for what is set aside gave up. It now tries that choice first, and the same history keeps every promise. |
+
+### Waits
+
+These are not the machine's fault.
+
+| wait | runs |
+|---|---|
+| A rejoin that is put off gets its refusal after 3.0 to 3.7 s, while another resident is silent. | `restores`, `partitions` 8101 |
+| In a room that is not open, a user reads nothing for 19 to 24 s after joining, probably because its state is unknown. | `liars`, `restores` 8101; `clubs` 8104 |
+| A second user's join, which the resident took at once, returns after 14 or 22 s. | `clubs` 8103, `liars` 8101 |
+| The first send after an outage among plain peers, or after a lost disk, waits 10 or 11 s. | `outage` 8102, 8103; `lost-disks` 8102 |
+
+The other late joins, sends and reads took 3 to 13 s, and one send 20 s after a lost disk. One send under partial state got a 503. Most came in runs in which the machine stalled for 17 to 50 s, and they were not traced.
+
+### `wild`
+
+Seeds 8111 to 8115 and 8121 ran `d993fb32`, and the others `cfd5b609`, each on six busy cores. None broke `saved`, `partial`, `converge` or `order`. Six of the ten chosen seeds broke `join`, by waits.
+
+| seed | `join` |
+|---|---|
+| 8111, 8114, 8118, 8119 | Kept. |
+| 8112 | The first send after an empty disk took exactly 10 s. |
+| 8113 | Messages came up to 4.6 s late just after a power cut. The lab puts 37 of the 40 waits down to the machine. |
+| 8115 | Two newcomers read nothing for 8 s, until a stalling member answered again. A third first read after 3.6 s. The history was `invited`. |
+| 8116 | Two joiners read nothing for 4.6 s while members stalled, under `invited`. After an empty disk, sends waited 23 s beyond a partition. |
+| 8117 | A newcomer in a closed room showed messages up to 7 s late, while its resident was cut off. |
+| 8120 | As 8112, and a newcomer showed messages 5 s late while its resident was cut off, under `invited`. |
+| 8121 | Inconclusive, since one fault never took effect. |
+
+### Changes to the audit
+
+- `backlogs` and `may-serve` are new. In a trial with seed 2, the spool had about 200 events at five of seven kills. Neither `backlog-kept` nor `may-serve` has broken in any run.
+- A trial with seed 1 broke `read-at-once` for a user whose join had lost in the reference's own state. That case is now excused. Both trials ran `69894343`.
+- The self-test caught 52 of 52, and with the new checks 53 of 55. Its history had no four seconds without a fault, so two waits were never spoiled. They are now spoiled after the story's end, and the same history gives 55 of 55.
+- `may_stay_hidden` is an exemption, and so less strict than none. Each run but those of `outage` was therefore also judged without it. It excused 13 of 137,565 messages, and changed no verdict.
+- `true_times` changed one verdict in ten runs with wrong clocks: `flag`, the check that it was written for.
+
 ## What we learnt about the method
 
 - A seed does not decide the timing, so a violation that does not recur on its seed says little. Each cause needs a test of the engine.
 - On an overloaded machine the runs say nothing about waits, though stalls are not counted. They still show leaks, losses and wrong order.
 - The checks were wrong several times, mostly where resolution put back a join that had lost. Each was corrected only after its history had been read, and the self-test had to catch what is spoiled for it.
+- "It fits a limit" is a guess until the limit's words have been held against the record.
+- `censors` showed a wrong answer in four runs of eight, and no other story in more than one. Play it on more seeds than the rest.
