@@ -138,6 +138,15 @@ Only the last build has all the fixes of leaks marked "mended" below, and none o
 The plots of the 11 mended seeds, and those of 2001850, 4004473, 4001873 and 4002346, pass in four schedules each at `cfd5b609`. That proves little, since we do not know how many schedules failed before. Each mended story is a test that failed without its fix.
 Other schedules of 4003328 failed in two more ways. A deceived witness without a dead server's key had that server's invite rejected (P3). And a server rejected its own join to a restricted room by the liar's state, and stayed out.
 
+### What the tests' own seeds found
+
+Each change to the engine deals the 300 seeds of the tests anew, so they are a small sweep of their own. Two failed after the merges, and both were old faults.
+
+| seed | cause | the rule now |
+|---|---|---|
+| 182 | Partial state omitted a user's leave, so their forged message was shown early. Its ancestors were then lost. At full state we withdrew such a message only if its sender was banned. | It is also withdrawn if the join that it cites had ended before ours. A later leave shows nothing, since an honest message may precede it. |
+| 185 | A server whose only user was banned held 132 heads. In such a crowd, an event that the current state would hide waits for a merge. But a server without a member cannot merge, and its state lacked an honest member. That member's event led to the undoing of the ban. | A server that is out of the room is held only to the limit of 1,024 heads. |
+
 ### A removal that partial state does not count
 
 Seven leaks had one cause. Ruling 16 withholds from a reader whose removal we hold, "even pending or provisionally rejected", and the code had just those two cases. But a removal can also be set aside, or lose in a provisional resolution,
@@ -149,6 +158,8 @@ or be older than our join and so in no state at all. Our first fix added only th
 | Keep another server's removal when the current state drops it, or never takes it | Built. An honest kick that loses a race makes its server wait for full state. |
 | Entitle no server by a join from before ours | Newcomers of the same storm look just so, and need our messages at once. |
 | When a join brings in an unlisted server, look for a stored event that ends that join | Built. It costs one read for each server that enters. |
+
+The first option went too far. It also kept a ban from a branch below our join, and the returning user then read nothing until full state. A story caught that. Such a ban is no head under any state, so it is kept only behind a bridge or if it is set aside.
 
 ## A seed that failed on one machine only
 

@@ -1,6 +1,6 @@
 # A storm needs more delegates than six small witnesses
 
-**The scenario still fails.** One newcomer in five is heard late, and nearly every first screen is. Most of that is the newcomer's own CPU in its first three seconds. The first half of this page is the attempt to do with six delegates,
+**The scenario still fails.** One newcomer in twenty is heard late, and nearly every first screen is. Most of that is the newcomer's own CPU in its first three seconds. The first half of this page is the attempt to do with six delegates,
 and [the second](#who-carries-the-overflow) what replaced it.
 
 ## The problem
@@ -142,6 +142,21 @@ Seed 61001 is the harder one, so some of the gain is the seed's.
 
 **The 301 s were an old bug.** That newcomer was so short of CPU that an event beside its join had waited its two seconds before the join's parent turned up. So it asked for that event's state first, in which dead servers' keyless events do not count.
 It checked all chunks, then the whole `/state`, and then most chunks again. No Wade server is now asked for another state until a parent has come, or for 30 s. The same for plain servers broke three tests of whom they ask in turn, and was left out.
+
+## Three storms on the release build
+
+The seeds were chosen beforehand, and each ran once. The build is `cfd5b609` with link-time optimization, which the runs above lacked. Its gain was not measured apart from that of the seeds and the machines.
+
+| median and worst | 66001 | 66002 | 66003 |
+|---|---|---|---|
+| the join returned | 1.5, 2.4 s | 1.2, 2.3 s | 1.2, 1.9 s |
+| heard | 2.4, 4.2 s; **7 late** | 2.0, 3.4 s; **1 late** | 1.7, 2.4 s |
+| first screen | 4.7, 11.9 s; **49 late** | 4.4, 7.6 s; **49 late** | 3.8, 8.1 s; **44 late** |
+| full state | 36, 54 s | 38, 60 s | 34, 64 s |
+| visible everywhere, median and p99 | 0.7, 5.4 s | 0.8, 5.2 s | 0.7, 6.4 s |
+| memory of the worst server | 340 MiB | 326 MiB | 340 MiB |
+
+All three broke `join` and kept the other four promises. In the first, one newcomer also sent late and one read late. In the third, one once read nothing for over 3 s. Each verdict came within three minutes of the load's end.
 
 ## What is left
 
