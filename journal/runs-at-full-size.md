@@ -10,7 +10,7 @@ Each needs more cores than one machine has. They were written down before the ru
 | Do a thousand real servers still keep the five promises? `peak-1000` last ran on `736b8f4`, before rulings 16 to 25. Seed 65001. | `peak-300` fills 32 cores, and its p99 of 4.9 s may be the machine's. | 30 |
 | Do three storms keep every promise on the released profile, once more members carry a newcomer's first events? Seeds 66001 to 66003. | As above. | 20 |
 | Does `peak-1000` reach full state in time once [the walk below the join](#why-full-state-took-twelve-minutes) is made only once, and do its clients' states then add up? Seed 65001 again. | No small scenario has shown the collapse. | 30 |
-| Do 2,400 real servers keep the five promises through a storm and the loss of a tenth? `riverbend` has never run. Seed 68001, once `peak-1000` holds. | It needs 530 GiB, and makes 720,000 deliveries a second. At the 13,000 for each machine of `full-rate-300` that is 56 machines, before the newcomers and the survey of keys. | 100 |
+| Do 2,400 real servers keep the five promises through a storm and the loss of a tenth? `riverbend` has never run. Seed 68001, once `peak-1000` holds. | It needs 530 GiB, and makes 720,000 deliveries a second. At the cost of `full-rate-300` that is 56 machines, and at that of `peak-1000` it is 170. | 120 |
 
 The storm's answer is in [its own entry](the-storm.md).
 
