@@ -51,3 +51,23 @@ The heads now remember which of those events have been looked through. They forg
 Rejected events and outsiders' are still walked each time, since their verdicts can change, and nothing honest makes long chains of them.
 
 **Not to look through them at all** would be simpler. But a parent that comes late can be a head behind such an event, and tips are removed by the same walk.
+
+### The same seed again
+
+At `c188f5d9`, `peak-1000` kept all five promises, on other machines. That build also has the storm's changes and the mended leak of statuses, so the walk's share of the gain is known only from the database above.
+
+| | `d993fb32` | `c188f5d9` |
+|---|---|---|
+| time to speak, worst | 3.41 s | 2.96 s |
+| full state, median and worst | 48, 712 s | 16, 43 s |
+| visible everywhere, median and p99 | 90, 394 s | 1.8, 49 s |
+| memory of the worst server | 576 MiB | 286 MiB |
+| CPU for a delivery | 716 µs | 729 µs |
+
+## The whole room
+
+**`riverbend` has no verdict.** All 120 machines were at 100%, and we stopped it after four minutes of load, at `c188f5d9`. By then all fifty newcomers had joined and sent, some after over 10 s, and none had stored the state.
+The room made 260 events a second, of 302. All 2,450 processes were running, at 271 MiB in the median and 668 at most. Servers logged 1,681 times that peers lacked what a delegate had reported as delivered, probably because those peers were behind.
+
+**The wrong guess** was that a delivery gets as cheap at 300 a second as it is among 300 servers, which is 275 µs. Among a thousand it had just cost 729 µs, which calls for 170 machines. The run measured the machines, and used 600,000 core-seconds for that.
+The cost of a delivery and of the survey of keys must come down on one machine before another try. Machine 0 also wants 25 GiB of disk for the histories, and we ran it with `--budget ignore`.

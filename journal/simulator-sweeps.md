@@ -138,6 +138,15 @@ Only the last build has all the fixes of leaks marked "mended" below, and none o
 The plots of the 11 mended seeds, and those of 2001850, 4004473, 4001873 and 4002346, pass in four schedules each at `cfd5b609`. That proves little, since we do not know how many schedules failed before. Each mended story is a test that failed without its fix.
 Other schedules of 4003328 failed in two more ways. A deceived witness without a dead server's key had that server's invite rejected (P3). And a server rejected its own join to a restricted room by the liar's state, and stayed out.
 
+The sweep then went on to 11,667 seeds, of which 40 failed. Of 1,700 on `cfd5b609`, 9 failed, and of 2,067 on `c188f5d9`, 5. So the rate is about what it was before the fixes. These last seven are not traced:
+
+| seeds | what the check says |
+|---|---|
+| 4010823 | A user was shown a message against the history visibility. The seed has invented parents. |
+| 4009123, 4009139, 4009602, 4011707 | A server's state differs from the oracle's. Each has deaths, and three have invented parents. |
+| 4009653 | A server does not serve a message. |
+| 4010363 | A client's syncs keep the join of a forger who had left. |
+
 ### What the tests' own seeds found
 
 Each change to the engine deals the 300 seeds of the tests anew, so they are a small sweep of their own. Two failed after the merges, and both were old faults.

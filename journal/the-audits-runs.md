@@ -97,7 +97,7 @@ and `upgrades` began with `0def56d0`. The machine had 32 cores and a load of 60 
 | 8102 | `cfd5b609` | all 23 | 17 | `censors`, `rewinds`, `lost-disks`, `outage` | `backdating`, `joins` |
 
 So 84 of 112 runs kept every promise, which is the old rate. Seed 8101 showed no wrong answer about an honest event, and five of the six below came from the seeds that nobody had asked for.
-Fixes went on after `cfd5b609`, and these runs say nothing of them.
+Fixes went on after `cfd5b609`, so seed 8102 was [played again](#the-repeat).
 
 ### Wrong answers
 
@@ -164,3 +164,13 @@ Seeds 8111 to 8115 and 8121 ran `d993fb32`, and the others `cfd5b609`, each on s
 - The checks were wrong several times, mostly where resolution put back a join that had lost. Each was corrected only after its history had been read, and the self-test had to catch what is spoiled for it.
 - "It fits a limit" is a guess until the limit's words have been held against the record.
 - `censors` showed a wrong answer in four runs of eight, and no other story in more than one. Play it on more seeds than the rest.
+
+### The repeat
+
+At `c188f5d9`, seed 8102 kept every promise in 17 of the 23 stories. The whole test suite ran beside it. No story showed a leak or a wrong state.
+
+| stories | broken |
+|---|---|
+| `rewinds`, `upgrades`, `outage`, `outsiders` | Only waits, which were not traced. |
+| `backdating` | `held` and `soft-failed`, as before. |
+| `lost-disks` | Waits, and `scroll-order` for 12 pairs. That user had had seven stays. Their first page reached down to depth 648, and the second began at 667, with events that it had just fetched. Not traced in the code. |

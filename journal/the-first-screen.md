@@ -74,3 +74,15 @@ A test that failed once under load showed another wait. A scroll that had asked 
 
 Element then asks for all members, and froze for about 50 s on 180,000. Ruling 7 now refuses that list to a browser. In a room of 36,000, Element 1.12.38 joined, showed the count, the speakers' names and the history, and sent a message. Its longest task took 0.9 s, and its heap 58 MiB.
 To refuse every client would be simpler, but matrix-rust-sdk cannot look up one member without the list.
+
+## Against the release, by turns
+
+`lone-join` ran on a quiet machine of 32 cores, with one lab for both builds, on seeds 67001 to 67003.
+
+| | `0def56d0` | `15789e96` |
+|---|---|---|
+| speaks | 1.55, 1.88, 1.66 s | 1.32, 1.72, 1.69 s |
+| converses | 5.88, 8.87, 6.73 s | 2.80, 4.33, 2.35 s |
+| full state | 25.6, 24.1, 23.5 s | 22.4, 21.3, 21.9 s |
+| its CPU | 44.8, 42.4, 40.9 s | 37.7, 34.0, 36.9 s |
+| the newcomer's memory | 325, 349, 332 MiB | 288, 289, 283 MiB |
