@@ -250,3 +250,19 @@ Those runs and three of `restores` brought back each finding that had been left 
 
 Tokens, catching up and confirming a join stand. For a room that we still know, [events now decide](who-is-in-the-room.md) who is in it, and no
 poll does. A resident no longer passes on an emptied server's events, which [spread like any others](spreading-events.md). [docs/disks.md](../docs/disks.md) is the operator's guide.
+
+## The first send in `fanout-gaps`
+
+A server with an empty disk joins just as a partition heals, and its first send is held to 3 s. The scenario fails on that in about one run of four, and `d993fb32` shows the same waits.
+
+The join takes 0.55 s, and the first round of asking for heads 0.6 to 0.9 s. If a peer still has a head from before our join, a second round follows after a pause of a second, so the message is heard after 2.8 s.
+If that head is still there, its branch is searched and our last event is recovered, which takes 4 to 10 s in all.
+
+| | runs in which a server needed over 2.9 s to catch up |
+|---|---|
+| as it is, with `d993fb32` counted in | 4 of 12 |
+| a first pause of 0.2 s (`777a3cdc`) | 6 of 10 |
+| that, and no recovery of an event that the resident shows to be behind our join (`3c850141`) | 4 of 8 |
+
+Most of these runs shared a busy machine. **Both changes are taken out.** The pause is what lets lagging peers merge their old heads, so a shorter one only makes the search more frequent.
+The search itself ended at about the time of full state, for a reason that we did not find, and the event was mostly still recovered. That reason is where to go on.
