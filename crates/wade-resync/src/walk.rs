@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use ruma::OwnedEventId;
+use wade_graph::Pdu;
 
 /// A walk may be of any length, so it remembers between this many events and twice as many.
 const REMEMBERED: usize = 2048;
@@ -25,6 +26,13 @@ impl Walk {
         let seen = heads.iter().cloned().collect();
         let step = |id| Step { id, depth: u64::MAX, parents: Vec::new() };
         Self { oldest: heads.into_iter().map(step).collect(), seen, seen_earlier: BTreeSet::new() }
+    }
+
+    /// One that has only `event` to go through.
+    pub fn at(event: &Pdu) -> Self {
+        let mut walk = Self::back_from(vec![event.id().to_owned()]);
+        walk.oldest[0].depth = event.depth();
+        walk
     }
 
     pub fn oldest(&self) -> Vec<OwnedEventId> {

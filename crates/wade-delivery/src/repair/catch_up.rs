@@ -46,9 +46,10 @@ const RETRIES: Backoff = Backoff::new(Duration::from_millis(200), Duration::from
 const DISK_RETRY: Duration = Duration::from_secs(1);
 
 /// While a room knows that it is behind, each attempt gives peers longer, between these bounds.
-/// The pause before the next attempt is as long.
 const SHORTEST_TIMEOUT: Duration = Duration::from_secs(1);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// The pause before the next attempt grows likewise. In a busy room the first seldom is enough, and a user waits.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(200);
 /// Even at the first attempt a slow peer has this long to name its heads, however soon others do.
 /// It does not get that again whenever their answers make us ask once more.
 const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
@@ -179,7 +180,7 @@ impl CatchUp {
             };
             was_level_with_some |= level == LevelWith::Some;
             if !(is_enough && is_following) || room.end_catching_up(as_of).await.is_err() {
-                time::sleep(timeout).await;
+                time::sleep((began.elapsed() / 4).clamp(SHORTEST_PAUSE, timeout)).await;
             }
         }
         tracing::info!(room = %room.id(), took = ?began.elapsed(), "caught up, and signing again");

@@ -1,11 +1,14 @@
 //! A peer's heads that seem older than our join. The room follows no such branch, so after a lost disk
 //! it may hide our users' last events.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use ruma::{EventId, OwnedEventId};
-use tokio::sync::watch;
-use wade_graph::Graph;
+use tokio::{sync::watch, time};
+use wade_graph::{Graph, Pdu};
 use wade_resync::{
     failure::Result,
     peer_client::{Copies, Question},
@@ -16,6 +19,8 @@ use wade_rooms::{HeadStatus, LogIndex, View};
 use super::round::Round;
 
 const MOST_FETCHED: usize = 8;
+/// To recover an event takes seconds, so it is worth this long to find that there is no need.
+const TIME_TO_TRACE: Duration = Duration::from_millis(1500);
 
 impl Round {
     /// Those of `heads` that seem older than our join, and are not its parents.
@@ -82,7 +87,28 @@ impl Round {
             () = resident_has_the_rest => Ok(None),
         };
         let Some(event) = found? else { return Ok(()) };
+        // Many peers may lag alike. What the resident has, the search of its own heads finds.
+        let is_needless =
+            match time::timeout(TIME_TO_TRACE, self.resident_has_all(&[event.id().to_owned()]))
+                .await
+            {
+                Ok(Some(has_it)) => has_it,
+                Ok(None) => self.is_behind_our_join(&event).await?,
+                Err(_) => false,
+            };
+        if is_needless {
+            return Ok(());
+        }
         Ok(self.room.recover_own_event(event, self.peer.clone()).await?)
+    }
+
+    /// Whether the resident soon shows that our join descends from `event`. The peer then merely lags.
+    async fn is_behind_our_join(&self, event: &Pdu) -> Result<bool> {
+        let Some(resident) = self.room.status().via.first().cloned() else { return Ok(false) };
+        let mut ours = Walk::back_from(self.room.read(parents_of_our_join).await?);
+        let (resident, event) = (self.source(&resident), Walk::at(event));
+        let answer = time::timeout(TIME_TO_TRACE, resident.leads_to(&mut ours, &event)).await;
+        Ok(matches!(answer, Ok(Ok(true))))
     }
 
     /// If so, the resident's own heads lead to the rest. To ask is cheap, however far the peer lags.
