@@ -16,6 +16,8 @@ use crate::{
 
 /// Synapse gives no more at once.
 const EVENTS_IN_A_PAGE: usize = 20;
+/// A walk from our join is long in a busy room, and a user waits for it. A peer may give fewer.
+const EVENTS_IN_A_LONG_PAGE: usize = 100;
 /// A member can invent ancestors without end, so after this many the caller decides whether to go on.
 const PAGES_AT_A_TIME: usize = 50;
 
@@ -39,7 +41,7 @@ impl PeerClient {
             if walk.has_ended() {
                 break;
             }
-            let page = self.next_page(walk).await?.into_iter();
+            let page = self.next_page(walk, EVENTS_IN_A_PAGE).await?.into_iter();
             let ours =
                 Vec::from_iter(page.filter_map(|(outline, pdu)| is_ours(&outline).then_some(pdu)));
             let (way_in, version) = (self.way_in(), self.room.version());
@@ -57,12 +59,16 @@ impl PeerClient {
         loop {
             match walk.leads_to(other) {
                 Some(answer) => return Ok(answer),
-                None => drop(self.next_page(walk).await?),
+                None => drop(self.next_page(walk, EVENTS_IN_A_LONG_PAGE).await?),
             }
         }
     }
 
-    async fn next_page(&self, walk: &mut Walk) -> Result<Vec<(Outline, Box<RawValue>)>> {
+    async fn next_page(
+        &self,
+        walk: &mut Walk,
+        length: usize,
+    ) -> Result<Vec<(Outline, Box<RawValue>)>> {
         let request = |limit| {
             let mut request = get_missing_events::v1::Request::new(
                 self.room.id().into(),
@@ -72,9 +78,9 @@ impl PeerClient {
             request.limit = limit;
             request
         };
-        let pdus = self.ask_for_page(EVENTS_IN_A_PAGE, request, LIMITS).await?.events;
+        let pdus = self.ask_for_page(length, request, LIMITS).await?.events;
         let (mut page, mut steps) = (Vec::new(), Vec::new());
-        for pdu in pdus.into_iter().take(EVENTS_IN_A_PAGE) {
+        for pdu in pdus.into_iter().take(length) {
             if let Ok(event) = Unverified::parse(self.room.version(), &pdu)
                 && let Ok(outline) = serde_json::from_str::<Outline>(pdu.get())
             {
