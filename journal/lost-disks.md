@@ -253,16 +253,19 @@ poll does. A resident no longer passes on an emptied server's events, which [spr
 
 ## The first send in `fanout-gaps`
 
-A server with an empty disk joins just as a partition heals, and its first send is held to 3 s. The scenario fails on that in about one run of four, and `d993fb32` shows the same waits.
+A server with an empty disk joins just as a partition heals, and its first send is held to 3 s. The scenario failed on that in a third to a half of its runs, and `d993fb32` shows the same waits.
 
 The join takes 0.55 s, and the first round of asking for heads 0.6 to 0.9 s. If a peer still has a head from before our join, a second round follows after a pause of a second, so the message is heard after 2.8 s.
 If that head is still there, its branch is searched and our last event is recovered, which takes 4 to 10 s in all.
 
 | | runs in which a server needed over 2.9 s to catch up |
 |---|---|
-| as it is, with `d993fb32` counted in | 4 of 12 |
+| as it was, with `d993fb32` counted in | 7 of 16 |
 | a first pause of 0.2 s (`777a3cdc`) | 6 of 10 |
 | that, and no recovery of an event that the resident shows to be behind our join (`3c850141`) | 4 of 8 |
+| both, and one question to the resident for another peer's branch | 2 of 8, and at most 3.1 s |
+| all that, and pages of 100 for the walk from our join | none of 5, and at most 2.25 s |
 
-Most of these runs shared a busy machine. **Both changes are taken out.** The pause is what lets lagging peers merge their old heads, so a shorter one only makes the search more frequent.
-The search itself ended at about the time of full state, for a reason that we did not find, and the event was mostly still recovered. That reason is where to go on.
+Most of these runs shared a busy machine. A shorter pause alone only made the search more frequent. Each lagging peer's branch leads back to an old event of ours, which is nearly always an ancestor of our join.
+To show that took ten pages of twenty for each such peer, which probably outlasted the 0.6 s that we allowed. Now only the resident's own branch is traced. For any other it is enough that the resident has the event, as it already was for the rest of a branch.
+The margin is still thin: the slowest of the last five runs left about 0.1 s.
