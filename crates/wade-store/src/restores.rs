@@ -4,11 +4,7 @@ use std::time::Duration;
 
 use ruma::MilliSecondsSinceUnixEpoch;
 
-use crate::{
-    Batch, Loss, Result, Store, StreamPosition,
-    runs::SignOfLoss,
-    value::{Row, params},
-};
+use crate::{Batch, Loss, Moment, Result, Store, StreamPosition, runs::SignOfLoss, value::params};
 
 impl Store {
     /// Records, until the process ends, a sign that this database lacks something which the server once had.
@@ -60,12 +56,22 @@ impl Store {
         batch.push("INSERT INTO restores VALUES (?1) ON CONFLICT DO NOTHING", params![present]);
     }
 
+    /// Whether a restore has been noted since this database parted from the history that had `lost`.
+    pub fn has_noted_loss_of(&self, lost: Moment) -> Result<bool> {
+        let (noted, shared) =
+            (self.restored_runs()?, self.last_position_before(self.loss_of(lost)));
+        Ok(self.runs.iter().any(|run| run.start > shared && noted.contains(&run.number)))
+    }
+
+    fn restored_runs(&self) -> Result<Vec<u64>> {
+        self.values("SELECT run FROM restores", params![])
+    }
+
     /// How long ago the server started after the last restore. A command may have noted that long
     /// before, so it is counted from the next run, if there has been one.
     pub fn time_since_restore(&self) -> Result<Option<Duration>> {
-        let noted = self.database.query("SELECT run FROM restores", &[])?.into_iter();
-        let noted = noted.map(Row::read).collect::<Result<Vec<(u64,)>>>()?;
-        let last = self.runs.iter().rposition(|run| noted.contains(&(run.number,)));
+        let noted = self.restored_runs()?;
+        let last = self.runs.iter().rposition(|run| noted.contains(&run.number));
         let start = last.map(|at| self.runs[(at + 1).min(self.runs.len() - 1)].began());
         let now = u64::from(MilliSecondsSinceUnixEpoch::now().get());
         Ok(start.map(|start| Duration::from_millis(now.abs_diff(start))))

@@ -87,7 +87,8 @@ impl Home {
         let restored = storage.folder.path().join(RESTORED_FILE);
         let is_restored = restored.try_exists()?;
         let last_commit = LastCommit::of(storage);
-        let has_gone_back = last_commit.as_ref().is_some_and(|it| it.is_lost_from(store));
+        let has_gone_back = last_commit.as_ref().map_or(Ok(false), |it| it.shows_new_loss(store));
+        let has_gone_back = has_gone_back.with_context(|| storage.cannot_use())?;
         if has_gone_back && !is_restored {
             tracing::error!("the database has lost commits, and is treated as a restored backup");
         }

@@ -20,7 +20,8 @@ impl LastCommit {
         storage.lease().map(|_| Self(storage.folder.path().join(FILE)))
     }
 
-    pub(crate) fn is_lost_from(&self, store: &Store) -> bool {
+    /// Whether it shows a loss that no process has dealt with. A standby's note may be from before a restore.
+    pub(crate) fn shows_new_loss(&self, store: &Store) -> wade_store::Result<bool> {
         let read = || {
             let text = fs::read_to_string(&self.0).ok()?;
             let (position, run) = text.trim().split_once(' ')?;
@@ -29,7 +30,8 @@ impl LastCommit {
                 run: run.parse().ok()?,
             })
         };
-        read().is_some_and(|moment| !store.has_seen(moment))
+        let Some(moment) = read() else { return Ok(false) };
+        Ok(!store.has_seen(moment) && !store.has_noted_loss_of(moment)?)
     }
 
     /// It is not synced, and a failure is no reason to stop: an old note only misses a loss.

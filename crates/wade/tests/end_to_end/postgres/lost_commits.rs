@@ -120,3 +120,35 @@ async fn lost_commits_pass_for_a_restart_if_no_process_and_no_folder_knows_of_th
     let again = scene.claim(&scene.active.second_process().started().await).await;
     assert!(!again.is_null(), "the one-time key is given out again");
 }
+
+#[tokio::test]
+async fn a_loss_that_another_process_has_dealt_with_is_not_dealt_with_again() {
+    let mut scene = Scene::new().await;
+    // The folder's note is of a run that the dump has nothing of.
+    scene.active.stop().await;
+    scene.active.start().await;
+    scene.ada.say(&scene.room, "Lost too").await;
+    scene.active.stop().await;
+    scene.lose_commits();
+    let mut other = scene.active.second_process();
+    for command in ["restored", "sign-anyway"] {
+        assert!(other.command(command).output().unwrap().status.success());
+    }
+    other.start().await;
+    let key = json!({ "signed_curve25519:later": { "key": "l", "signatures": {} } });
+    let ada = other.client().with_token(&scene.ada.token);
+    ada.post("/keys/upload", json!({ "one_time_keys": key })).await.ok();
+    other.stop().await;
+    let (cluster, url) = other.postgres().unwrap();
+    scene.old = cluster.dump(url).unwrap();
+
+    scene.active.start().await;
+    assert_eq!(scene.claim(&scene.active).await, key);
+    scene.ada.say(&scene.room, "After the failover").await;
+
+    // The first restore does not answer for a second loss.
+    scene.active.stop().await;
+    scene.lose_commits();
+    scene.active.start().await;
+    scene.is_as_after_a_restore(&scene.active).await;
+}
