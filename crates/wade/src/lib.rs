@@ -123,7 +123,7 @@ fn run_with(settings: Settings, command: Configured) -> Result<()> {
         Configured::Serve => runtime.block_on(serve::serve(settings)),
         Configured::Doctor(doctor) => runtime.block_on(doctor.run(&settings)),
         Configured::Moderate(command) => runtime.block_on(command.run(&settings)),
-        Configured::RotateKey => rotate_key::rotate_key(&settings),
+        Configured::RotateKey => runtime.block_on(rotate_key::rotate_key(&settings)),
         Configured::Import { events } => runtime.block_on(import::import(settings, &events)),
         Configured::ImportSynapse(import) => import.run(&settings, &runtime),
         Configured::Backup(backup) => backup::backup(&settings, backup),

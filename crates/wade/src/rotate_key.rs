@@ -16,13 +16,15 @@ use crate::{
     storage::Storage,
 };
 
-/// The database has the public half of every key that the server has run with. The next start
-/// publishes the old one as retired, so that all that it signed still verifies.
-pub(crate) fn rotate_key(settings: &Settings) -> Result<()> {
+/// The database gets the old key's public half first. The next start publishes that as retired, so that
+/// all that it signed still verifies.
+pub(crate) async fn rotate_key(settings: &Settings) -> Result<()> {
     let storage = Storage::open(DataDir::open(&settings.data_dir)?, settings.postgres.as_ref())?;
     ensure!(storage.has_run()?, "no server has run on {storage}, so it has no key to retire");
+    let home = Home::open(storage, &settings.server_name).await?;
+    record_keys(&home).await?;
     let key = new_signing_key();
-    storage.replace_secret(SIGNING_KEY_FILE, &key)?;
+    home.storage.replace_secret(SIGNING_KEY_FILE, &key)?;
     let new = Identity::parse(&settings.server_name, &key).context("the new key is malformed")?;
     let (id, public) = (new.key_id(), <Base64>::new(new.verify_key().as_bytes().to_vec()));
     println!("Made a new signing key. The old one is retired at the next start.");
@@ -30,6 +32,24 @@ pub(crate) fn rotate_key(settings: &Settings) -> Result<()> {
     println!("Should you ever restore one of those, rotate the key again, and set:");
     println!(r#"    federation.old_keys = {{ "{id}" = "{public}" }}"#);
     Ok(())
+}
+
+/// Sees to it that the database knows the key in use, and the data folder's if that is another. After an
+/// import or a restore either may have signed events, though no server has run with it on this database.
+async fn record_keys(Home { identity, store, storage }: &Home) -> Result<()> {
+    let mut known = ImportedKeys::stored(&identity.server_name, store)?;
+    let in_folder = key_in(storage.folder.path(), &identity.server_name);
+    let unknown = in_folder.map(|(it, _)| it).filter(|it| !known.has(&it.key_id()));
+    if unknown.is_none() && known.has(&identity.key_id()) {
+        return Ok(());
+    }
+    known.adopt(identity);
+    if let Some(other) = unknown {
+        known.add_retired(other.key_id(), other.verify_key(), MilliSecondsSinceUnixEpoch::now());
+    }
+    let mut batch = Batch::default();
+    known.save(&mut batch);
+    store.commit(batch).await.map(drop).with_context(|| storage.cannot_use())
 }
 
 /// After a restore there may be two keys: the backup's, and one in the data folder. The latter signs
@@ -41,7 +61,7 @@ pub(crate) async fn reconcile_keys(home: &Home, backup: Option<&Path>) -> Result
     let folder = backup.unwrap_or(storage.folder.path());
     let other = key_in(folder, &in_use.server_name);
     let Some((other, text)) = other.filter(|(it, _)| it.key_id() != in_use.key_id()) else {
-        return Ok(());
+        return record_keys(home).await;
     };
     let mut known = ImportedKeys::stored(&in_use.server_name, store)?;
     let (new, old) = match backup {
@@ -51,6 +71,7 @@ pub(crate) async fn reconcile_keys(home: &Home, backup: Option<&Path>) -> Result
         None => (&other, &**in_use),
     };
     let mut batch = Batch::default();
+    known.adopt(new);
     known.add_retired(old.key_id(), old.verify_key(), MilliSecondsSinceUnixEpoch::now());
     known.save(&mut batch);
     store.commit(batch).await?;

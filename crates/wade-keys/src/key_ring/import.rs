@@ -2,7 +2,7 @@
 
 use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, ServerName};
 use serde_json::value::RawValue;
-use wade_graph::VerifyKey;
+use wade_graph::{Identity, VerifyKey};
 use wade_store::{Batch, Error, Result, Store};
 
 use super::{
@@ -49,6 +49,11 @@ impl<'a> ImportedKeys<'a> {
     /// Takes the operator's word for a key that the server signed with `until` then.
     pub fn add_retired(&mut self, id: String, key: VerifyKey, until: Timestamp) {
         self.held.add_retired(id, key, until);
+    }
+
+    /// Takes the key that the server signs with. The first start with another retires it.
+    pub fn adopt(&mut self, identity: &Identity) {
+        self.held.adopt(identity, Timestamp::now());
     }
 
     /// It replaces whatever is stored for the server.

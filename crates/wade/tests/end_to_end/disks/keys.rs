@@ -138,3 +138,42 @@ async fn a_server_that_is_restored_to_before_a_rotation_says_what_it_needs_to_ca
     ada.sees(&room, &later).await;
     bob.sees(&room, &ada.say(&room, "Third key").await).await;
 }
+
+#[tokio::test]
+async fn a_key_that_is_rotated_before_the_first_start_after_a_restore_is_retired() {
+    let world = World::on_sqlite();
+    let (mut home, backup) = (world.wade().await, world.folder("backup"));
+    home.stop().await;
+    run(&home, "backup", &[&backup]);
+    run(&home, "rotate-key", &[]);
+    let (file, second) = (home.data_dir().join("signing.key"), home.identity());
+    let kept = fs::read(&file).unwrap();
+
+    home.lose_everything();
+    fs::create_dir(home.data_dir()).unwrap();
+    fs::write(file, kept).unwrap();
+    run(&home, "restore", &[&backup]);
+    run(&home, "rotate-key", &[]);
+
+    let document = key_document(&mut home).await;
+    assert!(document["old_verify_keys"][second.key_id()].is_object(), "{document}");
+}
+
+#[tokio::test]
+async fn a_rotation_on_an_old_dump_retires_its_key_and_that_of_the_data_folder() {
+    let mut home = World::on_postgres().wade().await;
+    home.stop().await;
+    let (cluster, url) = home.postgres().unwrap();
+    let (dump, first) = (cluster.dump(url).unwrap(), home.identity());
+    run(&home, "rotate-key", &[]);
+    let second = home.identity();
+
+    cluster.sql(url, &dump).unwrap();
+    run(&home, "rotate-key", &[]);
+    run(&home, "restored", &[]);
+
+    let document = key_document(&mut home).await;
+    for old in [first, second] {
+        assert!(document["old_verify_keys"][old.key_id()].is_object(), "{document}");
+    }
+}
