@@ -10,13 +10,20 @@ use wade_store::{
 use crate::{
     data_dir::{DataDir, LASTING_SECRETS, MIGRATED_FILE},
     settings::Settings,
-    storage::open_postgres,
+    storage::{Storage, open_postgres},
 };
 
 pub(crate) fn migrate(settings: &Settings) -> Result<()> {
     let address =
         settings.postgres.as_ref().context("set `storage.url` to the database to move to")?;
     let path = settings.data_dir.join(Sqlite::FILE);
+    let migrated = settings.data_dir.join(MIGRATED_FILE);
+    if !path.try_exists()? && migrated.try_exists()? {
+        let storage = Storage::open(DataDir::open(&settings.data_dir)?, Some(address))?;
+        ensure!(storage.has_run()?, "this server has been moved, but not to {address}");
+        println!("{} has been moved already", settings.server_name);
+        return Ok(());
+    }
     ensure!(path.try_exists()?, "there is no {} to move", path.display());
     let folder = DataDir::open(&settings.data_dir)?;
     let cannot_read = || format!("cannot use {}", path.display());
@@ -28,7 +35,13 @@ pub(crate) fn migrate(settings: &Settings) -> Result<()> {
     let source = SqliteFile::open(&path).with_context(cannot_read)?;
 
     let postgres = open_postgres(address)?;
-    ensure!(!postgres.has_owner()?, "{address} already holds a server, and is not overwritten");
+    let is_our_copy =
+        postgres.unfinished_move()?.is_some_and(|it| it == settings.server_name.as_str());
+    ensure!(
+        is_our_copy || !postgres.has_owner()?,
+        "{address} already holds a server, and is not overwritten"
+    );
+    postgres.begin_move(settings.server_name.as_str())?;
     // These come first, so that a process that finds the server there also finds its key.
     for name in LASTING_SECRETS {
         if folder.path().join(name).try_exists()? {
@@ -52,13 +65,14 @@ pub(crate) fn migrate(settings: &Settings) -> Result<()> {
         copied.context("the server was not moved, and is still on SQLite")?;
 
     drop(source);
-    // So that no server is started on SQLite by mistake.
-    folder.mark_as_on_postgres();
+    // Before this the server starts only on SQLite, and after it only on PostgreSQL.
     folder.rename(Sqlite::FILE, MIGRATED_FILE)?;
+    Storage::on_postgres(folder, postgres)
+        .context("run `wade migrate` again to finish the move")?;
     println!("Moved {} to {address}: {rows} rows copied and verified", settings.server_name);
     for (table, rows) in left_behind {
         println!("Left behind {rows} of the rows of `{table}`, whose keys are kilobytes long");
     }
-    println!("{} is no longer used", folder.path().join(MIGRATED_FILE).display());
+    println!("{} is no longer used", migrated.display());
     Ok(())
 }

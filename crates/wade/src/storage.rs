@@ -2,13 +2,13 @@
 
 use std::fmt;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use wade_store::{
     Sqlite, Store, StreamPosition,
     postgres::{Address, Lease, Postgres},
 };
 
-use crate::data_dir::{DataDir, ensure_on_sqlite};
+use crate::data_dir::{DataDir, MIGRATED_FILE, ensure_on_sqlite};
 
 /// No other process uses it for as long as this value lives. It is displayed as its database.
 pub(crate) struct Storage {
@@ -32,13 +32,28 @@ impl Storage {
 
     pub(crate) fn on_postgres(folder: DataDir, postgres: Postgres) -> Result<Self> {
         let sqlite = folder.path().join(Sqlite::FILE);
-        let storage = Self { folder, postgres: Some(postgres) };
-        // Starting afresh under the same name and key would look to everybody like a lost disk.
-        ensure!(
-            !sqlite.exists() || storage.has_run()?,
-            "{storage} is empty, and this server is in {}; move it with `wade migrate`",
-            sqlite.display()
-        );
+        let storage = Self { folder, postgres: Some(postgres.clone()) };
+        let is_copy = postgres.unfinished_move().with_context(|| storage.cannot_use())?.is_some();
+        // Starting afresh or on an old copy, under the same name and key, would be a lost disk.
+        if sqlite.exists() {
+            let sqlite = sqlite.display();
+            ensure!(
+                storage.has_run()? && !is_copy,
+                "this server is in {sqlite}, and not yet in {storage}; move it with `wade migrate`"
+            );
+            bail!(
+                "both {storage} and {sqlite} hold a server; if the former is the one in use, move \
+                 the latter away, or else run `wade migrate` with a new, empty database"
+            );
+        }
+        if is_copy {
+            // `wade migrate` renames the file once the copy is whole, and that is what moves the server.
+            ensure!(
+                storage.folder.path().join(MIGRATED_FILE).exists() && storage.has_run()?,
+                "the move to {storage} is not complete; run `wade migrate` again, where it was begun"
+            );
+            postgres.finish_move().with_context(|| storage.cannot_use())?;
+        }
         storage.folder.mark_as_on_postgres();
         Ok(storage)
     }

@@ -7,7 +7,7 @@ use futures_util::SinkExt;
 use sha2::{Digest, Sha256};
 
 use super::{Postgres, dialect::escape, writer::Open};
-use crate::{Error, Result, SqliteFile, Value, schema};
+use crate::{Database, Error, Result, SqliteFile, Value, schema};
 
 /// How much of a table is in memory on its way in, and on its way back for the check.
 const BYTES_AT_ONCE: usize = 1 << 20;
@@ -15,6 +15,9 @@ const ROWS_AT_ONCE: usize = 512;
 
 /// What the columns of one index may hold. PostgreSQL allows 2,704 bytes with its own headers.
 const MAX_KEY_BYTES: usize = 2600;
+
+/// It is kept with the secrets, whose table a copy does not replace.
+const UNFINISHED_MOVE: &str = "unfinished-move";
 
 #[derive(Debug, Default)]
 pub struct Copied {
@@ -33,6 +36,21 @@ pub struct Progress<'a> {
 }
 
 impl Postgres {
+    /// Until [`Self::finish_move`] the database is only a copy, and `server_name` may have gone on without it.
+    pub fn begin_move(&self, server_name: &str) -> Result<()> {
+        self.set_secret(UNFINISHED_MOVE, server_name)
+    }
+
+    /// The name of the server whose move has begun and not finished.
+    pub fn unfinished_move(&self) -> Result<Option<String>> {
+        self.secret(UNFINISHED_MOVE)
+    }
+
+    pub fn finish_move(&self) -> Result<()> {
+        let sql = "DELETE FROM wade_secrets WHERE name = ?1";
+        self.transaction(&mut |transaction| transaction.execute(sql, &[UNFINISHED_MOVE.into()]))
+    }
+
     /// Replaces the content of every table with that in `source`, whose schema must be up to date.
     /// It is one transaction, which commits only if every table reads back as it was written.
     pub fn copy_from(

@@ -115,3 +115,44 @@ async fn an_empty_database_is_not_marked_as_restored() {
         }
     }
 }
+
+/// A server whose `wade migrate` has copied all and renamed its file, and then failed.
+async fn almost_moved(world: &World) -> (Server, String) {
+    let cluster = Cluster::shared();
+    let (mut server, url) = (world.wade().await, cluster.new_schema().unwrap());
+    server.stop().await;
+    server.set("storage.url", &url);
+    // This makes the table of secrets.
+    assert!(server.refuses_to_start().await.contains("wade migrate"));
+    let fault = "
+        CREATE FUNCTION fail() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''cut off''; END';
+        CREATE TRIGGER fail BEFORE DELETE ON wade_secrets EXECUTE FUNCTION fail()";
+    cluster.sql(&url, fault).unwrap();
+    assert!(complaint(&mut server.command("migrate")).contains("again"));
+    cluster.sql(&url, "DROP TRIGGER fail ON wade_secrets").unwrap();
+    (server, url)
+}
+
+#[tokio::test]
+async fn a_move_that_ends_before_its_rename_is_made_anew_and_nobody_serves_its_copy() {
+    let (mut server, url) = almost_moved(&World::on_sqlite()).await;
+    let folder = server.data_dir();
+    std::fs::rename(folder.join("migrated.sqlite"), folder.join("wade.sqlite")).unwrap();
+    server.unset("storage.url").start().await;
+    let ada = server.user("ada").await;
+    server.stop().await;
+
+    server.set("storage.url", url);
+    assert!(server.refuses_to_start().await.contains("wade migrate"));
+    assert!(server.second_process().refuses_to_start().await.contains("wade migrate"));
+    assert!(server.command("migrate").output().unwrap().status.success());
+    server.start().await;
+    ada.get("/account/whoami").await.ok();
+}
+
+#[tokio::test]
+async fn a_move_that_ends_after_its_rename_is_finished_by_the_next() {
+    let (server, _) = almost_moved(&World::on_sqlite()).await;
+    assert!(server.command("migrate").output().unwrap().status.success());
+    server.second_process().started().await.user("ada").await;
+}
