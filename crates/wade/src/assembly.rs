@@ -1,6 +1,9 @@
 //! Puts a server's parts together.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result};
 use axum::Router;
@@ -10,7 +13,7 @@ use wade_client::{ClientApi, Registration, WebClients};
 use wade_federation::{Features, Federation};
 use wade_net::{Transport, WebClient};
 use wade_store::Store;
-use wade_tasks::spawn;
+use wade_tasks::{Backoff, spawn};
 
 use crate::{
     data_dir::{ADMIN_TOKEN_FILE, OPERATOR_TOKEN_FILE, PEPPER_FILE, REGISTRATION_TOKEN_FILE},
@@ -160,8 +163,12 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
 }
 
 async fn erase_purged_rooms(store: Store) {
-    if let Err(error) = store.erase_unlisted_rooms().await {
-        tracing::warn!("erasing purged rooms will go on after the next start: {error}");
+    const RETRIES: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(30));
+    let mut pause = Duration::ZERO;
+    while let Err(error) = store.erase_unlisted_rooms().await {
+        pause = RETRIES.after(pause);
+        tracing::warn!("erasing purged rooms will go on in {pause:?}: {error}");
+        tokio::time::sleep(pause).await;
     }
 }
 
