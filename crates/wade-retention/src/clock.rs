@@ -38,6 +38,11 @@ pub(crate) async fn note_time(store: &Store, noted: &mut Option<StreamPosition>)
     Ok(())
 }
 
+/// Dates what was saved last, which would otherwise count its age from the next start.
+pub async fn note_stop(store: &Store) -> Result<()> {
+    note_time(store, &mut None).await
+}
+
 /// In milliseconds since 1970.
 pub(crate) fn ago(age: Duration) -> u64 {
     let now = u64::from(MilliSecondsSinceUnixEpoch::now().get());

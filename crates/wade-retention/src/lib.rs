@@ -10,6 +10,7 @@ mod service;
 mod sweeper;
 
 pub use self::{
+    clock::note_stop,
     policy::{Budget, Policy},
     service::{Parts, start},
 };

@@ -1,10 +1,11 @@
 //! `wade serve`: opens the listeners and the storage, and runs the server until told to stop.
 
-use std::{pin::pin, sync::Arc};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use futures_util::future::OptionFuture;
 use ruma::ServerName;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use wade_http::Connections;
 
@@ -25,6 +26,9 @@ use crate::{
     tls::Presented,
     uploads,
 };
+
+/// A database that is away must not hold up a stop.
+const TIME_TO_NOTE_STOP: Duration = Duration::from_secs(1);
 
 pub(crate) async fn serve(settings: Settings) -> Result<()> {
     let space = disk::Space::of(&settings)?;
@@ -94,6 +98,12 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
             outcome
         },
     );
+    if !matches!(
+        timeout(TIME_TO_NOTE_STOP, wade_retention::note_stop(&home.store)).await,
+        Ok(Ok(()))
+    ) {
+        tracing::debug!("the latest messages will count their age from the next start");
+    }
     outcome
 }
 
