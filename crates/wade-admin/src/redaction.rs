@@ -155,9 +155,8 @@ impl Job {
             return Ok(Vec::new());
         }
         let visit = move |view: &View, LogEntry { event, .. }: &LogEntry, found: &mut Vec<_>| {
-            let is_first_membership = event.slot() == Some(slot)
-                && view.find_in_slot(event.auth_events(), slot)?.is_none();
-            if is_first_membership || found.len() >= limit {
+            // No join ends the search, since its sender decides whether it looks like their first.
+            if found.len() >= limit {
                 return Ok(ControlFlow::Break(()));
             }
             if event.sender() == user
