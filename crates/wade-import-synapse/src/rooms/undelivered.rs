@@ -1,15 +1,12 @@
 //! The events that Synapse still owed to other servers.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use ruma::{OwnedServerName, RoomId, ServerName};
 use wade_graph::{Event, EventIndex};
 
 use super::events::EventRow;
 use crate::{Result, steps::Steps};
-
-/// A peer fetches whatever came before these. Synapse itself would have sent only the last one.
-const MOST_PER_ROOM: usize = 10_000;
 
 /// Each server that has not had the room's last event, and the last event that it has had in any room.
 const BEHIND: &str = "SELECT destination, COALESCE(d.last_successful_stream_ordering, 0)
@@ -24,7 +21,7 @@ pub(super) struct Undelivered<'a> {
     us: &'a ServerName,
     delivered_until: BTreeMap<OwnedServerName, i64>,
     queued_until: i64,
-    events: VecDeque<(i64, EventIndex)>,
+    events: Vec<(i64, EventIndex)>,
 }
 
 impl<'a> Undelivered<'a> {
@@ -35,17 +32,14 @@ impl<'a> Undelivered<'a> {
             us: &steps.config.server_name,
             delivered_until: behind.into_iter().filter_map(valid).collect(),
             queued_until: steps.source.number(QUEUED_UNTIL)?,
-            events: VecDeque::new(),
+            events: Vec::new(),
         })
     }
 
     /// Takes the room's live events in order.
     pub(super) fn consider(&mut self, row: &EventRow, event: &Event) {
         if event.sender().server_name() == self.us || row.metadata.send_on_behalf_of.is_some() {
-            if self.events.len() == MOST_PER_ROOM {
-                self.events.pop_front();
-            }
-            self.events.push_back((row.stream_ordering, event.index));
+            self.events.push((row.stream_ordering, event.index));
         }
     }
 
