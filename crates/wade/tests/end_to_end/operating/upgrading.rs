@@ -7,6 +7,7 @@
 //! SAVE_DATABASES_AS=0.2.0 cargo test --test end_to_end upgrading
 //! ```
 
+mod features;
 mod pair;
 mod rejoined;
 mod unfinished;
