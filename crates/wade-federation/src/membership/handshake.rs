@@ -137,13 +137,20 @@ impl Remote {
             servers.extend(status.resync.map(|resync| resync.resident));
             servers.extend(status.destinations.servers().take(MAX_SERVERS).cloned());
         }
-        let mut seen = HashSet::from([self.identity.server_name.clone()]);
-        servers.retain(|server| seen.insert(server.clone()));
+        let mut servers = self.first_peers(servers);
         if servers.is_empty() {
-            servers.extend(wish.room.server_name().filter(|s| !seen.contains(*s)).map(Into::into));
+            servers = self.first_peers(wish.room.server_name().map(Into::into));
         }
-        servers.truncate(MAX_SERVERS);
         Ok(servers)
+    }
+
+    /// As many different `servers` as are asked for one wish, without ourselves.
+    pub(super) fn first_peers(
+        &self,
+        servers: impl IntoIterator<Item = OwnedServerName>,
+    ) -> Vec<OwnedServerName> {
+        let mut seen = HashSet::from([self.identity.server_name.clone()]);
+        servers.into_iter().filter(|it| seen.insert(it.clone())).take(MAX_SERVERS).collect()
     }
 
     /// Asks `servers` in turn to `make` an offer and has `send` return it signed, until one's answer

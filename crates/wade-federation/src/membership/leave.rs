@@ -3,10 +3,14 @@
 //! The user gets their way whatever the room says. So their leave is recorded when it is signed, and
 //! the resident's answer changes nothing here: an invite may have overtaken it.
 
-use std::{slice, time::Duration};
+use std::{
+    slice,
+    sync::atomic::{AtomicUsize, Ordering},
+    time::Duration,
+};
 
 use ruma::{
-    CanonicalJsonObject, OwnedEventId, OwnedServerName, RoomId, UserId,
+    CanonicalJsonObject, OwnedEventId, OwnedServerName, OwnedUserId, RoomId, UserId,
     api::federation::membership::{create_leave_event, prepare_leave_event},
 };
 use wade_delivery::outside::outside_event;
@@ -14,7 +18,7 @@ use wade_graph::{Citations, Membership, Pdu, RoomVersion};
 use wade_net::Limits;
 use wade_protocol::fast_join::Offer;
 use wade_resync::failure::{Failure, RemoteError, Result};
-use wade_rooms::MembershipRecord;
+use wade_rooms::{MembershipRecord, Outside};
 use wade_store::{Batch, Store, StreamPosition, joins::UnheardLeave};
 use wade_tasks::spawn_worker;
 
@@ -36,11 +40,19 @@ pub enum Leaving {
     TooLate,
 }
 
+/// The servers that an invite's preview or the room's ID names. The inviter's may have left since.
+fn named_servers(room: &RoomId, outside: &Outside) -> Vec<OwnedServerName> {
+    let senders = (outside.stripped_state.iter())
+        .filter_map(|event| event.get_field::<OwnedUserId>("sender").ok().flatten());
+    let servers = senders.map(|sender| sender.server_name().to_owned());
+    servers.chain(room.server_name().map(Into::into)).collect()
+}
+
 impl Remote {
     /// Ends the user's invite or knock, and any knock or join that is under way. The room is told
-    /// through one of `via`, the servers of the knock, or the inviter's. If none will listen it ends
-    /// here all the same, and the room is told later: an invite from a dead or spiteful server must
-    /// not stay for ever.
+    /// through one of `via`, the servers of the knock, the inviter's, or one that the invite names.
+    /// If none will listen it ends here all the same, and the room is told later: an invite from a
+    /// dead or spiteful server must not stay for ever.
     pub async fn leave(
         &self,
         room: &RoomId,
@@ -64,7 +76,10 @@ impl Remote {
         let mut via = via.to_vec();
         via.extend(open.and_then(|it| it.outside.clone()).into_iter().flat_map(|it| it.via));
         via.extend(knocks.iter().flat_map(|knock| knock.via.clone()));
-        let via = self.servers_for(wish, &via).await?;
+        let mut via = self.servers_for(wish, &via).await?;
+        let outside = open.and_then(|it| it.outside.as_ref());
+        via.extend(outside.into_iter().flat_map(|it| named_servers(&wish.room, it)));
+        let via = self.first_peers(via);
         let mut knocks = knocks.into_iter().map(|knock| knock.id).peekable();
         let may_follow_a_knock = knocks.peek().is_some();
         let ended = open.and_then(|it| it.event_id.clone()).or_else(|| knocks.peek().cloned());
@@ -89,9 +104,8 @@ impl Remote {
         let is_too_late = (self.record(&wish.room, &wish.user).await?)
             .is_some_and(|it| it.membership == Membership::Join && it.outside_exit == exit);
         match note {
-            Some(note) if !is_too_late && outcome.as_ref().is_err_and(may_pass) => {
-                self.tell_later(note);
-            }
+            // Even the inviter's server refuses a leave that overtakes our answer to the invite.
+            Some(note) if !is_too_late && outcome.is_err() => self.tell_later(note),
             Some(note) => self.remove_note(&note).await,
             None => {}
         }
@@ -136,6 +150,7 @@ impl Remote {
     }
 
     /// `ended` are the user's member event and their unanswered knocks when they asked to leave.
+    /// A refusal is final only if every server gives one, since any may have yet to hear of those events.
     async fn tell_of_leave(
         &self,
         wish: &MembershipRequest,
@@ -144,10 +159,14 @@ impl Remote {
         must_cite: Option<&OwnedEventId>,
     ) -> Result<()> {
         let (room, transport) = (&wish.room, &self.peer_clients.transport);
+        let refusals = AtomicUsize::new(0);
+        let count = &|failure: &Failure| {
+            refusals.fetch_add((!may_pass(failure)).into(), Ordering::Relaxed);
+        };
         let make = |server: OwnedServerName| async move {
             let request = prepare_leave_event::v1::Request::new(room.clone(), wish.user.clone());
             let answer = transport.send_within(&server, request, LIMITS).await;
-            let answer = answer.map_err(Failure::at(&server))?;
+            let answer = answer.map_err(Failure::at(&server)).inspect_err(count)?;
             Ok(Offer { room_version: answer.room_version, event: answer.event, key_hints: None })
         };
         let send = |Signed { server, event, .. }: Signed| async move {
@@ -166,11 +185,17 @@ impl Remote {
             }
             let (id, pdu) = (event.id().to_owned(), handshake_event::json(&event).to_owned());
             let request = create_leave_event::v2::Request::new(room.clone(), id, pdu);
-            transport.send_within(&server, request, LIMITS).await.map_err(Failure::at(&server))?;
+            let answer = transport.send_within(&server, request, LIMITS).await;
+            answer.map_err(Failure::at(&server)).inspect_err(count)?;
             self.hand_to_room(event, server).await;
             Ok(())
         };
-        self.handshake(wish, servers, make, sent_singly, send).await
+        match self.handshake(wish, servers, make, sent_singly, send).await {
+            Err(Failure::Peer(..)) if refusals.load(Ordering::Relaxed) < servers.len() => {
+                Err(Failure::Behind)
+            }
+            outcome => outcome,
+        }
     }
 
     /// Records `leave` if the user's member event is still one that it is to have `ended`. A join
