@@ -4,14 +4,14 @@ use std::{collections::BTreeSet, hash::Hash, mem, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use quick_cache::sync::Cache;
-use ruma::{OwnedEventId, OwnedServerName};
+use ruma::{OwnedEventId, OwnedServerName, api::Direction};
 use tokio::time::{self, Instant};
 use wade_graph::EventHash;
 use wade_resync::{
     failure::{Failure, RemoteError, Result},
     peer_client::{PROMPT_PAGE, PeerClient},
 };
-use wade_rooms::{Gap, History, HistoryIndex, LogIndex, Room, Stop, SuppliedState, View};
+use wade_rooms::{Display, Gap, History, HistoryIndex, LogIndex, Room, Stop, SuppliedState, View};
 use wade_tasks::{joined, spawn};
 
 use super::{
@@ -32,6 +32,8 @@ const HEAD_START: Duration = Duration::from_secs(1);
 const MAX_PAGES_AHEAD: usize = 10;
 /// So many pages can reach the room's creation from this depth.
 const SHORT_HISTORY: u64 = 1000;
+/// Of so many events above a gap, the authors are asked for it.
+const AUTHORS_TO_TRY: usize = 10;
 /// A page can have a hundred authors.
 const MAX_ASKED_FOR_CONTENT: usize = 12;
 
@@ -122,6 +124,13 @@ pub(super) fn has_a_short_history(room: &Room) -> bool {
 async fn has_lost_any(room: &Room, participation: u32, ids: &[OwnedEventId]) -> Result<bool> {
     let gap = room.read(move |view| view.gap(participation)).await?;
     Ok(gap.is_none_or(|gap| ids.iter().any(|id| !gap.frontier.contains(id))))
+}
+
+/// The servers that made the oldest events which `participation` has, and so had those before them.
+fn authors_above_gap(view: &View, participation: u32) -> wade_rooms::Result<Vec<OwnedServerName>> {
+    let rows = LogIndex::floor_of(participation).next()..LogIndex::MAX;
+    let rows = view.log(rows, Direction::Forward, Display::Hidden, AUTHORS_TO_TRY)?;
+    Ok(rows.iter().map(|row| row.event.sender().server_name().to_owned()).collect())
 }
 
 fn without_content(view: &View, events: &[OwnedEventId]) -> wade_rooms::Result<Vec<EventHash>> {
@@ -222,7 +231,8 @@ impl Remote {
         if !has_a_short_history(room) {
             self.ask_ahead_about_earlier_stays(room);
         }
-        let mut servers = self.history_sources(room, &room.status().via);
+        let authors = room.read(move |view| authors_above_gap(view, participation)).await?;
+        let mut servers = self.history_sources(room, authors).await?;
         // In a large room the lot would seldom fall on them again.
         let mut debtors = self.stuck.debtors(room.id());
         debtors.retain(|server| !servers.contains(server));

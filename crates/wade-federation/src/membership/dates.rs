@@ -32,7 +32,7 @@ impl Remote {
             Direction::Forward => answer.origin_server_ts >= time,
             Direction::Backward => answer.origin_server_ts <= time,
         };
-        let servers = self.history_sources(room, &room.status().via);
+        let servers = self.history_sources(room, Vec::new()).await.ok()?;
         for server in servers.into_iter().take(SERVERS_TO_TRY) {
             let request = Request::new(room.id().to_owned(), time, direction);
             let answer = self.peer_clients.transport.send_within(&server, request, LIMITS).await;

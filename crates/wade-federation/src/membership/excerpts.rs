@@ -20,7 +20,6 @@ use wade_tasks::{joined, spawn};
 use super::{
     Backfill, Remote,
     backfill::{Purpose, is_denial},
-    history_sources::moderators_servers,
 };
 
 const DRAWN_BY_LOT: usize = 20;
@@ -219,10 +218,7 @@ impl Remote {
         from: Vec<OwnedEventId>,
         limit: usize,
     ) -> Result<Option<Links>> {
-        let mut preferred = Vec::from_iter(room.status().via.first().cloned());
-        preferred.extend(room.read(moderators_servers).await?);
-        preferred.extend_from_slice(&room.status().via);
-        let servers = self.history_sources(room, &preferred);
+        let servers = self.history_sources(room, Vec::new()).await?;
         let ask = |server: OwnedServerName| {
             let (source, from) = (self.peer_clients.source(room, server), from.clone());
             async move {

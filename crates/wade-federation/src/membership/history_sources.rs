@@ -2,7 +2,7 @@
 
 use rand::seq::SliceRandom;
 use ruma::OwnedServerName;
-use wade_rooms::{Room, View};
+use wade_rooms::{Room, Status, View};
 
 use super::Remote;
 
@@ -10,15 +10,28 @@ pub(super) const SERVERS_TO_TRY: usize = 5;
 /// With fewer members that are known to be alive, the others have their turns too. Or the same few would
 /// always be asked, and never the one that alone has a branch.
 const ENOUGH_ALIVE: usize = 4 * SERVERS_TO_TRY;
+/// So many more are asked if all of those lack a page, before it counts as lost.
+const FURTHER_SERVERS: usize = 30;
 
-/// Those who run a room are the likeliest to have its past, and to have applied its redactions.
-pub(super) fn moderators_servers(view: &View) -> wade_rooms::Result<Vec<OwnedServerName>> {
-    let mut servers = Vec::new();
-    for server in view.moderators_servers(SERVERS_TO_TRY / 2)? {
-        if server != view.status().us && view.is_in_room(&server)? {
+/// The members that are likeliest to have the room's past: the resident, those who run the room, and the
+/// `authors` of what follows it.
+fn likeliest(
+    view: &View,
+    authors: Vec<OwnedServerName>,
+) -> wade_rooms::Result<Vec<OwnedServerName>> {
+    let Status { us, via, .. } = view.status();
+    let mut members = view.moderators_servers(SERVERS_TO_TRY / 2)?;
+    members.extend(authors);
+    members.extend(view.moderators_servers(2 * SERVERS_TO_TRY)?);
+    let mut servers = Vec::from_iter(via.first().cloned());
+    for server in members {
+        if server != *us && !servers.contains(&server) && view.is_in_room(&server)? {
             servers.push(server);
         }
     }
+    // The others that the user named keep a place among the first, and may have left.
+    let place = servers.len().min(1 + SERVERS_TO_TRY / 2);
+    servers.splice(place..place, via.iter().skip(1).cloned());
     Ok(servers)
 }
 
@@ -48,20 +61,31 @@ fn choose(
 }
 
 impl Remote {
-    /// In the order in which to ask them.
-    pub(super) fn history_sources(
+    /// In the order in which to ask them. `authors` made the events that follow what is sought.
+    pub(super) async fn history_sources(
         &self,
         room: &Room,
-        preferred: &[OwnedServerName],
-    ) -> Vec<OwnedServerName> {
+        authors: Vec<OwnedServerName>,
+    ) -> wade_rooms::Result<Vec<OwnedServerName>> {
+        let preferred = room.read(move |view| likeliest(view, authors)).await?;
         let is_alive = |server: &OwnedServerName| self.peer_clients.transport.is_alive(server);
         let members = room.status().destinations;
-        let mut servers = choose(preferred.to_vec(), members.servers().collect(), is_alive);
+        let mut servers = choose(preferred.clone(), members.servers().collect(), is_alive);
+        // In a small room that is everybody. In a large one each dead server would cost a wait.
+        let is_small = members.servers().nth(FURTHER_SERVERS).is_none();
+        let mut others = Vec::from_iter(members.servers().filter(|it| is_small || is_alive(it)));
+        others.shuffle(&mut rand::rng());
+        let most = servers.len() + FURTHER_SERVERS;
+        for server in preferred.iter().chain(others) {
+            if servers.len() < most && !servers.contains(server) {
+                servers.push(server.clone());
+            }
+        }
         servers.sort_by_cached_key(|server| {
             let is_unknown = !preferred.contains(server) && !is_alive(server);
             (self.silent.includes(server), is_unknown, self.slow.includes(server))
         });
-        servers
+        Ok(servers)
     }
 }
 
