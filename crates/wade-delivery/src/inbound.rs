@@ -20,7 +20,7 @@ use std::{
 };
 
 use futures_util::future::join_all;
-use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, RoomId};
+use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, ServerName};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::time;
@@ -218,7 +218,8 @@ impl Inbox {
                 .or(Err(Error::Busy))?;
         }
         let mut report = Report::new();
-        if !is_live() {
+        // With no member we cannot fetch an event's ancestors, even while a resync is still running.
+        if self.rooms.get(&id).is_none_or(|room| room.watch().borrow().local_members == 0) {
             for pdu in &pdus {
                 report.extend(
                     self.take_outside(route, &id, pdu, origin).await?.map(|id| (id, Ok(()))),
@@ -325,7 +326,10 @@ impl Inbox {
             let Some(event) = usable(parse(standing.version, room, pdu)) else { continue };
             let way = WayIn::outside(route, room, origin);
             let event = usable(self.peer_clients.verifier.verify_one(&way, event).await);
-            let Some(event) = event.filter(|event| ends(event, &standing.event)) else { continue };
+            let pusher = matches!(route, Route::Transaction).then_some(&**origin);
+            let Some(event) = event.filter(|event| ends(event, &standing.event, pusher)) else {
+                continue;
+            };
             let known = standing.replaces.as_deref();
             let is_news = |present: Option<&_>| follows(&event, known, present);
             self.rooms.record_outside_if(is_news, &event, Vec::new(), Vec::new()).await?;
@@ -335,10 +339,13 @@ impl Inbox {
     }
 }
 
-/// From outside we cannot tell who has the power to remove whom. Like Synapse we believe an
-/// inviter who takes an invite back. A knock's ID is known only to those who are in the room.
-fn ends(event: &Verified, standing: &wade_graph::Pdu) -> bool {
+/// From outside we cannot tell who has the power to remove whom. We believe the inviter's server, which
+/// could as well take the invite back. A knock's ID is known only to those who are in the room.
+fn ends(event: &Verified, standing: &wade_graph::Pdu, pusher: Option<&ServerName>) -> bool {
+    let inviters = standing.sender().server_name();
     matches!(event.membership(), Some(Membership::Leave | Membership::Ban))
         && event.auth_events().iter().any(|cited| cited == standing.id())
-        && (standing.membership() == Some(Membership::Knock) || event.sender() == standing.sender())
+        && (standing.membership() == Some(Membership::Knock)
+            || event.sender().server_name() == inviters
+            || pusher == Some(inviters))
 }

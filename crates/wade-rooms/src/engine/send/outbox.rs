@@ -116,6 +116,28 @@ impl Engine {
                 }
             }
         }
+        changes.iter().try_for_each(|change| self.pass_on_end_of_invite(change))
+    }
+
+    /// An invitee's server that is outside the room believes only the inviter's that the invite has ended.
+    fn pass_on_end_of_invite(&mut self, change: &Change) -> Result<()> {
+        let Some((old, new)) = change.old.zip(change.new).filter(|(old, new)| {
+            old.membership == Some(Membership::Invite)
+                && matches!(new.membership, Some(Membership::Leave | Membership::Ban))
+        }) else {
+            return Ok(());
+        };
+        let (invite, end) = (self.buffer.event(old.event)?, self.buffer.event(new.event)?);
+        let (us, theirs) = (&*self.identity.server_name, end.sender().server_name());
+        let is_unaware = |server: &ServerName| {
+            ![us, theirs].contains(&server) && !self.outbox.destinations.contains(server)
+        };
+        if invite.sender().server_name() == us
+            && theirs != us
+            && end.target().is_some_and(|user| is_unaware(user.server_name()))
+        {
+            self.push_out(&end)?;
+        }
         Ok(())
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use super::{converge, has_membership, public_room};
+use super::{converge, has_membership, promote, public_room};
 use crate::harness::{Speaks, User, World, escape, eventually, texts};
 
 async fn knock(user: &User, room: &str, via: &str) {
@@ -89,6 +89,25 @@ async fn an_invite_or_a_knock_ends_though_our_last_member_has_left_since_it_came
     for (user, section) in [(&cleo, "invite"), (&dan, "knock")] {
         ada.act(&room, "kick", user).await.ok();
         is_no_longer(user, section, &room).await;
+    }
+}
+
+#[tokio::test]
+async fn a_moderator_of_any_server_ends_an_invite() {
+    let world = World::new();
+    let (hub, third, home) = tokio::join!(world.wade(), world.wade(), world.wade());
+    let (ada, room) = public_room(&hub).await;
+    let (bob, cleo) = tokio::join!(hub.user("bob"), third.user("cleo"));
+    for (inviter, name, action) in [(bob, "dan", "ban"), (cleo, "eve", "kick")] {
+        let invitee = home.user(name).await;
+        promote(&ada, &room, &inviter.id).await;
+        inviter.join(&room, hub.name()).await;
+        inviter.act(&room, "invite", &invitee).await.ok();
+        has_membership(&ada, &room, &invitee, "invite").await;
+
+        ada.act(&room, action, &invitee).await.ok();
+
+        is_no_longer(&invitee, "invite", &room).await;
     }
 }
 
