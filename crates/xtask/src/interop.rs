@@ -43,6 +43,7 @@ pub(crate) fn install() -> Result<()> {
     let provider = ["provider/package.json", "provider/package-lock.json"];
     install_once("openid", &provider, |it| node_packages(&it.join("provider")))?;
     install_pebble()?;
+    install_faketime()?;
     link_chromium()
 }
 
@@ -54,6 +55,19 @@ fn install_pebble() -> Result<()> {
         try_to_install("pebble");
     }
     ensure!(is_there(), "the tests of ACME need Pebble (on Debian: apt-get install pebble)");
+    Ok(())
+}
+
+/// With its library, a story sets a server's clock.
+fn install_faketime() -> Result<()> {
+    let is_there = || succeeds(&mut command("faketime", "now true"));
+    if !is_there() {
+        try_to_install("faketime");
+    }
+    ensure!(
+        is_there(),
+        "the tests of wrong clocks need faketime (on Debian: apt-get install faketime)"
+    );
     Ok(())
 }
 

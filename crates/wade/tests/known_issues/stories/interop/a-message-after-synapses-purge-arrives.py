@@ -1,0 +1,43 @@
+"""While Wade is cut off, Synapse's users talk on and its operator purges the room's old history, as retention does too, and restarts it.
+Once the link is back, Alice's messages must reach Sam, even if he stays silent. The control leaves the purge out.
+"""
+
+import asyncio
+
+from _reports import CONTROL, NO_RATE_LIMITS, Community, account, administrator, history, is_heard, join
+from case import expect, run
+from events import escape
+from world import need, succeeded, until
+
+
+async def story(world):
+    community = Community(world)
+    home, synapse = await community.wade(top=NO_RATE_LIMITS), await community.synapse(registration_shared_secret="secret")
+    alice, sam, admin = await account(home, "alice"), await account(synapse, "sam"), await administrator(synapse, "secret")
+    room = await sam.create_room("private_chat", invite=[alice.id])
+    await join(alice, room, synapse)
+    need(await is_heard(sam, alice, room, 20), "the first message did not arrive")
+
+    community.cut(home, synapse)
+    kept = [await sam.say(room, f"meanwhile {number}") for number in range(20)][-5]
+    if not CONTROL:
+        succeeded(await admin("POST", f"/v1/purge_history/{escape(room)}/{escape(kept)}", {"delete_local_events": True}), "the purge")
+    await asyncio.sleep(3)
+    said = [await alice.say(room, "while cut off")]
+    await synapse.stop()
+    await synapse.start()
+    community.heal()
+    await asyncio.sleep(20)
+    said.append(await alice.say(room, "afterwards"))
+
+    async def missing():
+        seen = {event["event_id"] for event in await history(sam, room)}
+        return [number for number, event in enumerate(said) if event not in seen]
+
+    async def has_all():
+        return not await missing()
+
+    expect(await until(has_all, 220, 10), f"four minutes after the link is back Sam's whole history lacks Alice's messages {await missing()} of 2")
+
+
+run(story, 400)
