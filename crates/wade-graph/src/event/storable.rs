@@ -22,6 +22,9 @@ const ADDED_TO_A_REPLACEMENT: usize = 77;
 /// What our own events leave free, for that and for another server's signature.
 const MARGIN: usize = 512;
 
+/// A row of a PostgreSQL index has at most 2,704 bytes, and this leaves room for a room's ID in it.
+const MAX_INDEXED_BYTES: usize = 2400;
+
 const LABELS: &str = "org.matrix.labels";
 
 /// For an event that a peer has sent.
@@ -43,7 +46,13 @@ pub(super) fn check(version: RoomVersion, pdu: &Pdu) -> Result<(), Malformed> {
     {
         "its `redacts` must be an event ID"
     } else if !pdu.content_field(LABELS).is_none_or(|labels| can_be_rows(&labels)) {
-        "its labels must be a list of different strings"
+        "its labels must be a list of different strings, each short and without a NUL"
+    } else if !can_be_indexed(&[pdu.type_name(), pdu.state_key().unwrap_or_default()]) {
+        "its type and state key must have no NUL"
+    } else if matches!(redacts(), Some(Text(id)) if !can_be_indexed(&[&id])) {
+        "its `redacts` must be an event ID"
+    } else if !has_storable_relation(pdu) {
+        "its relation is too long, or has a NUL"
     } else {
         return Ok(());
     };
@@ -57,7 +66,7 @@ pub(super) fn is_too_large_to_replace_state(pdu: &Pdu) -> bool {
 
 /// For an event that we have signed. Here nothing is lost by refusing more than we must.
 pub(crate) fn check_our_own(version: RoomVersion, pdu: &Pdu) -> Result<(), Malformed> {
-    let is_label = |label: &CanonicalJsonValue| label.as_str().is_some_and(|it| !it.contains('\0'));
+    let is_label = |label: &CanonicalJsonValue| label.as_str().is_some();
     let are_labels = |labels| matches!(labels, Array(labels) if labels.iter().all(is_label));
     if is_too_large(pdu, MARGIN) {
         return Err(Malformed::TooLarge);
@@ -92,18 +101,37 @@ fn has_only_strings(object: &Object) -> bool {
     object.members().all(|member| member.value.starts_with('"'))
 }
 
+/// Whether PostgreSQL takes `columns` as text, and in one row of an index.
+fn can_be_indexed(columns: &[&str]) -> bool {
+    columns.iter().map(|text| text.len()).sum::<usize>() <= MAX_INDEXED_BYTES
+        && !columns.iter().any(|text| text.contains('\0'))
+}
+
+/// Synapse indexes a relation that has a type and a parent, with its key if it is an annotation.
+fn has_storable_relation(pdu: &Pdu) -> bool {
+    let Some(relation) = pdu.content_object().object("m.relates_to") else { return true };
+    let (Some(kind), Some(parent)) = (relation.string("rel_type"), relation.string("event_id"))
+    else {
+        return true;
+    };
+    let key = relation.string("key").filter(|_| kind == "m.annotation");
+    can_be_indexed(&[&kind, &parent, &key.unwrap_or_default()])
+}
+
 /// Synapse makes a row of each item that Python finds in the labels, and no two may be the same.
 fn can_be_rows(labels: &CanonicalJsonValue) -> bool {
     let mut rows = HashSet::new();
+    let mut add = |label: String| can_be_indexed(&[&label]) && rows.insert(label);
     match labels {
-        Null | Bool(false) | Map(_) => true,
+        Null | Bool(false) => true,
+        Map(labels) => labels.keys().all(|label| add(label.clone())),
         Bool(true) => false,
         Integer(number) => i64::from(*number) == 0,
-        Text(text) => text.chars().all(|letter| rows.insert(letter.to_string())),
+        Text(text) => text.chars().all(|letter| add(letter.to_string())),
         Array(items) => items.iter().all(|item| match item {
-            Text(text) => rows.insert(text.clone()),
-            Integer(number) => rows.insert(number.to_string()),
-            Bool(flag) => rows.insert(u8::from(*flag).to_string()),
+            Text(text) => add(text.clone()),
+            Integer(number) => add(number.to_string()),
+            Bool(flag) => add(u8::from(*flag).to_string()),
             Null | Array(_) | Map(_) => false,
         }),
     }

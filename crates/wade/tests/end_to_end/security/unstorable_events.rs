@@ -27,10 +27,15 @@ pub(crate) enum Deed {
     NumberInHashes,
     NumberInSignatures,
     RedactsAnObject,
+    RedactsANul,
+    LongLabel,
+    LongReaction,
+    NulInRelation,
+    NulInType,
 }
 
 impl Deed {
-    pub(crate) const ALL: [Self; 8] = [
+    pub(crate) const ALL: [Self; 13] = [
         Self::LargestMessage,
         Self::LargestProfile,
         Self::NumberForLabels,
@@ -39,6 +44,11 @@ impl Deed {
         Self::NumberInHashes,
         Self::NumberInSignatures,
         Self::RedactsAnObject,
+        Self::RedactsANul,
+        Self::LongLabel,
+        Self::LongReaction,
+        Self::NulInRelation,
+        Self::NulInType,
     ];
 }
 
@@ -89,7 +99,11 @@ impl<'a> Vandal<'a> {
     fn sign(&self, deed: Deed, parent: &str) -> (String, Value) {
         let (user, profile) = (self.puppet.user(), json!({ "membership": "join", "padding": "" }));
         let mut event = pdu(&match deed {
-            Deed::LargestMessage | Deed::RedactsAnObject => {
+            Deed::LargestMessage
+            | Deed::RedactsAnObject
+            | Deed::RedactsANul
+            | Deed::LongReaction
+            | Deed::NulInType => {
                 self.pen.event("m.room.message", None, json!({ "padding": "" }), parent)
             }
             _ => self.member_pen.event("m.room.member", Some(user.as_str()), profile, parent),
@@ -108,10 +122,22 @@ impl<'a> Vandal<'a> {
                 event["type"] = json!("m.room.redaction");
                 event["content"]["redacts"] = json!({});
             }
+            Deed::RedactsANul => {
+                event["type"] = json!("m.room.redaction");
+                event["content"]["redacts"] = json!("$\0");
+            }
+            Deed::LongLabel => event["content"]["org.matrix.labels"] = json!(["x".repeat(3000)]),
+            Deed::LongReaction => event["content"]["m.relates_to"] = reaction(&"x".repeat(3000)),
+            Deed::NulInRelation => event["content"]["m.relates_to"] = reaction("\0"),
+            Deed::NulInType => event["type"] = json!("x\0"),
         }
         let (id, event) = self.puppet.sign(&json!({ "room_version": "12", "event": event }));
         (id.into(), json!(event))
     }
+}
+
+fn reaction(key: &str) -> Value {
+    json!({ "rel_type": "m.annotation", "event_id": "$x", "key": key })
 }
 
 #[tokio::test]
@@ -180,6 +206,11 @@ async fn we_sign_no_event_that_synapse_cannot_store() {
         assert_eq!(set("org.matrix.labels", labels).await, 400);
     }
     assert_eq!(set("org.matrix.labels", json!(["a", "b"])).await, 200);
+    assert_eq!(set("org.matrix.labels", json!(["x".repeat(3000)])).await, 400);
+    assert_eq!(set("m.relates_to", reaction(&"x".repeat(3000))).await, 400);
+    assert_eq!(set("m.relates_to", reaction("\0")).await, 400);
+    assert_eq!(set("m.relates_to", reaction(&"👍".repeat(500))).await, 200);
+    assert_eq!(ada.put(&format!("/rooms/{room}/state/x/a%00"), json!({})).await.status, 400);
     assert_eq!(set("padding", json!("x".repeat(MAX_PDU_BYTES - 1000))).await, 413);
     assert_eq!(set("padding", json!("x".repeat(MAX_PDU_BYTES - 1500))).await, 200);
 }
