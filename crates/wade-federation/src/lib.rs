@@ -141,6 +141,7 @@ impl Federation {
             spool_folder,
         );
         peer_clients.resume_content_recovery(&rooms).await?;
+        spawn_service("stripped state", peer_clients.clone().seek_stripped_state(rooms.clone()));
         let (reminders, reminded, sighted) = Reminders::new(identity.server_name.clone());
         let inbox = Inbox::open(
             store.clone(),
@@ -195,6 +196,7 @@ impl Federation {
             rejoin_after,
         );
         remote.resume_joins().await?;
+        remote.resume_fetching_absences();
         remote.resume_knocks().await?;
         remote.resume_leaves().await?;
         spawn_service("backfills", remote.clone().backfill_unasked());

@@ -1,5 +1,6 @@
 //! What our own users ask of other servers.
 
+mod absences;
 mod backfill;
 mod dates;
 mod excerpts;

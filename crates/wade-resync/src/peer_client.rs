@@ -19,6 +19,7 @@ mod snapshot;
 mod stages;
 mod state;
 mod state_ids;
+mod stripped_state;
 mod unproven;
 mod unusable;
 mod window;

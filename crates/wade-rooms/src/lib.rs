@@ -100,8 +100,8 @@ pub use self::{
     send_gate::SendBlock,
     spare_tips::TipCursor,
     status::{
-        CatchingUp, CaughtUp, Forgeries, MissingEvent, NeededAs, Resync, StateEpoch, Status, Tips,
-        Unchecked,
+        CatchingUp, CaughtUp, ContentSearch, Forgeries, MissingEvent, NeededAs, Resync, StateEpoch,
+        Status, Tips, Unchecked,
     },
     tuning::{CROWD, SMALL_STATE},
     unproven::Unproven,

@@ -21,6 +21,7 @@ pub(crate) struct Notifier {
     pub(crate) device_lists: DirtyRooms,
     pub(crate) backfills: DirtyRooms,
     pub(crate) join_confirmations: DirtyRooms,
+    pub(crate) stripped_state: DirtyRooms,
     pub(crate) sticky_events: DirtyRooms,
 }
 
@@ -32,6 +33,7 @@ impl Notifier {
         // A change of state may have changed the ACL.
         let may_reach_others = before.is_none_or(|before| {
             before.state != now.state
+                || !Arc::ptr_eq(&before.acl, &now.acl)
                 || now.destinations.changed_since(&before.destinations).next().is_some()
         });
         if may_reach_others || before.is_some_and(|before| before.outbox_end != now.outbox_end) {
@@ -57,6 +59,9 @@ impl Notifier {
         }
         if now.unconfirmed.is_some() && before.is_none_or(|b| b.unconfirmed != now.unconfirmed) {
             self.join_confirmations.mark(room);
+        }
+        if !now.stripped.is_empty() && before.is_none_or(|before| before.stripped.is_empty()) {
+            self.stripped_state.mark(room);
         }
         if now.catching_up.is_some() && before.is_none_or(|before| before.catching_up.is_none()) {
             self.catch_ups.mark(room);

@@ -359,6 +359,11 @@ impl Rooms {
         self.attend(&self.0.news.sticky_events).await
     }
 
+    /// Waits for rooms that have come to have [stripped](crate::Status::stripped) state. For one caller only.
+    pub async fn awaiting_content(&self) -> Vec<Room> {
+        self.attend(&self.0.news.stripped_state).await
+    }
+
     async fn attend(&self, dirty: &DirtyRooms) -> Vec<Room> {
         dirty.take().await.iter().filter_map(|id| self.get(id)).collect()
     }

@@ -96,6 +96,8 @@ pub struct Status {
     pub guesses: crate::Guesses,
     /// The events that the state [does without](crate::Room::forgo).
     pub forgone: Arc<BTreeSet<EventHash>>,
+    /// The state events that we hold without their content, and that are to be sought whole.
+    pub stripped: Arc<BTreeMap<EventIndex, ContentSearch>>,
     pub(crate) has_doubtful_levels: bool,
     /// The state is full, but some witness has yet to be heard on the state at our join. That may lack
     /// a ban or a stricter history visibility, so we let no server in, and share no history.
@@ -156,7 +158,15 @@ impl Status {
     /// Whether the state is full, and yet may differ from that of a server with the same events.
     pub fn is_interim(&self) -> bool {
         !self.state.is_partial()
-            && (self.is_crowded() || !self.is_steady || self.checks_auth_events)
+            && (self.is_crowded()
+                || !self.is_steady
+                || self.checks_auth_events
+                || self.awaits_content())
+    }
+
+    /// Whether the servers in reach are yet to be asked for some [stripped](Self::stripped) event.
+    pub fn awaits_content(&self) -> bool {
+        self.stripped.values().any(|search| *search == ContentSearch::Due)
     }
 
     /// Loose ends wait for the resync, which brings most of what their events cite.
@@ -168,6 +178,16 @@ impl Status {
     pub fn is_comparable(&self) -> bool {
         self.local_members > 0 && !self.state.is_partial()
     }
+}
+
+/// How far the search for the content of a state event has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ContentSearch {
+    Due,
+    /// Nobody in reach has it, so it passes for redacted. The others are asked again.
+    Unfinished,
+    /// All who should have it have only a stripped copy, so it was redacted.
+    Over,
 }
 
 /// For how long an [assembled](crate::Room::assemble) state may be kept, which no record names. An epoch

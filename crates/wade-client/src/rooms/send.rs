@@ -180,7 +180,15 @@ fn check_redaction(view: &View, draft: &Draft) -> Result<()> {
     let target = draft.content.get("redacts").and_then(|id| id.as_str()?.try_into().ok());
     let target: &EventId =
         target.ok_or_else(|| MatrixError::bad_json("`redacts` must be an event ID"))?;
-    let is_own = view.find(target)?.is_some_and(|target| target.sender() == draft.sender);
+    let target = view.find(target)?;
+    // To most servers a redacted ACL allows nobody, so they would never take the event that replaces it.
+    if target.as_ref().is_some_and(|it| it.slot() == Some(Slot::of(StateEventType::RoomServerAcl)))
+    {
+        return Err(MatrixError::forbidden(
+            "A server ACL cannot be redacted. Set a new one instead",
+        ));
+    }
+    let is_own = target.is_some_and(|target| target.sender() == draft.sender);
     let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
     let powers = AuthEvents::select(view, view.status().state, &slots, &AuthEvents::default())?;
     if is_own || powers.may_redact(view.version(), &draft.sender) {

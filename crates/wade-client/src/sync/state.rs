@@ -42,6 +42,9 @@ impl StateUpdate {
         if let Some(at_since) = window.at_since.filter(|_| !is_comparable) {
             plan.correct(at_since)?;
         }
+        if window.at_since.is_some_and(|it| it.withdrawals != end.withdrawals) {
+            plan.add_content_changes(timeline)?;
+        }
         if ask.is_lazy() {
             let mut wanted = Vec::from_iter(heroes);
             wanted.extend(ask.required_state.iter().flat_map(|required| required.members()));
@@ -102,6 +105,22 @@ impl<'w> Plan<'w> {
         for entry in self.end.known().entries(self.view, scope) {
             let entry = entry?;
             self.replace(entry.slot, None, Some(entry));
+        }
+        Ok(())
+    }
+
+    /// Gives again the entries that have got their content, or have lost it by a redaction that the
+    /// `timeline` lacks.
+    fn add_content_changes(&mut self, timeline: &Timeline) -> Result<()> {
+        let (view, Some(since)) = (self.view, self.window.ask.position()) else { return Ok(()) };
+        for hash in view.store().content_changes(view.number(), since)? {
+            if let Some(event) = view.find(&hash.event_id())?
+                && let Some(entry) = event.entry().filter(|it| !timeline.has(it.event))
+                && self.end.known().get(view, entry.slot)? == Some(entry)
+                && view.shown(event)?.redacted_because.is_none_or(|it| !timeline.has(it.index))
+            {
+                self.replace(entry.slot, None, Some(entry));
+            }
         }
         Ok(())
     }

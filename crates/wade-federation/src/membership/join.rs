@@ -336,6 +336,9 @@ impl Remote {
         let is_first = enter.await.map_err(blame)?.ok_or_else(|| refusal(HAS_LEFT))?;
         tracing::info!(room = %room.id(), user = %join.sender(), %resident, "joined");
         spawn(self.peer_clients.source(&room, resident.clone()).recover_settings());
+        if is_first {
+            self.fetch_absence(&room, room.status().log_end.participation());
+        }
         if room.status().state.is_partial() {
             spawn(server_list::complete(self.peer_clients.clone(), room.clone(), resident.clone()));
         }

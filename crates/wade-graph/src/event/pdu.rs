@@ -290,6 +290,11 @@ impl Pdu {
         (is_intact && fits).then(|| Self::new(self.0.hash, json).ok())?
     }
 
+    /// Whether this copy fails its content hash.
+    pub fn lacks_content(&self) -> bool {
+        self.intact_with(CanonicalJsonObject::new()).is_none()
+    }
+
     pub fn is_redaction(&self) -> bool {
         *self.kind() == TimelineEventType::RoomRedaction
     }

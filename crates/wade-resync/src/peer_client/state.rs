@@ -300,7 +300,7 @@ impl PeerClient {
         &self.clients.whole_states[usize::from(self.has_digests())]
     }
 
-    async fn load_state(&self, event: &EventId, timeout: Duration) -> Result<()> {
+    pub(super) async fn load_state(&self, event: &EventId, timeout: Duration) -> Result<()> {
         let (room, source, bulk) = (self.room.id(), &self.server, &self.clients.bulk);
         tracing::info!(%room, %source, "downloading the state");
         let request = get_room_state::v1::Request::new(event.to_owned(), room.to_owned());

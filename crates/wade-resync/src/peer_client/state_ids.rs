@@ -191,7 +191,7 @@ impl PeerClient {
         Ok(Some(accounts))
     }
 
-    pub(crate) fn has_digests(&self) -> bool {
+    pub fn has_digests(&self) -> bool {
         self.clients.keys.shares(&self.server, Extension::StateDigests)
     }
 }

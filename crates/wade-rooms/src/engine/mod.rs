@@ -68,6 +68,7 @@ use self::{
         shelf_quota::ShelfQuota,
         soft_failure::SoftFailures,
         stalled_timeline::StalledMessages,
+        stripped_state::StrippedState,
     },
     recovery::join_confirmation::JoinConfirmation,
     saved::{Part, Saved},
@@ -152,6 +153,7 @@ pub(crate) struct Engine {
     /// The number of the last event that came after something had stood in for it.
     last_late_auth: Saved<u32>,
     redacted_levels: Saved<LevelsToReview>,
+    stripped: StrippedState,
     pub(crate) faults: Faults,
 
     // Partial state.
@@ -218,6 +220,7 @@ impl Engine {
             last_late_auth: Saved::load(&cache, "last late auth event")?,
             substitutes: Saved::load(&cache, "stand-ins")?,
             redacted_levels: Saved::load(&cache, "levels to review")?,
+            stripped: StrippedState::load(&cache)?,
             faults: Faults::default(),
             sender_order: SenderOrder::load(&cache)?,
             join,
@@ -268,7 +271,7 @@ impl Engine {
         let Self {
             version: _, identity: _, merges: _, early: _, stalled: _, announced: _, buffer,
             keyless: _, faults: _, outsiders: _,
-            restrictions, outlived, substitutes, last_late_auth, redacted_levels,
+            restrictions, outlived, substitutes, last_late_auth, redacted_levels, stripped,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
             exits, anchors, backdated, of_unknown_senders,
@@ -276,7 +279,7 @@ impl Engine {
             history_order, gap_notices, open_gaps, filled_gaps, backlog, shelf, shelf_quota, sticky,
         } = self;
         let parts: &mut [&mut dyn Part] = &mut [
-            restrictions, outlived, substitutes, last_late_auth, redacted_levels,
+            restrictions, outlived, substitutes, last_late_auth, redacted_levels, stripped,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
             exits, anchors, backdated, of_unknown_senders,
@@ -290,6 +293,7 @@ impl Engine {
     pub(crate) fn register(&mut self) {
         let ReadCache { number, id, version, .. } = &self.buffer.cache;
         self.buffer.batch.add_room(*number, id, version.get());
+        self.stripped.skip_scan();
     }
 
     pub(crate) fn cache(&self) -> &ReadCache {
@@ -308,6 +312,7 @@ impl Engine {
             || self.payer_to_resume().is_some()
             || self.reauth.has_work()
             || !self.redacted_levels.is_empty()
+            || self.stripped.has_work()
             || self.history_order.has_work()
             || self.filled_gaps.has_work()
             || self.gap_notices.is_due()
@@ -340,6 +345,8 @@ impl Engine {
         self.suspect_states_behind_losses()?;
         self.stop_awaiting_witnesses_if_checked();
         self.note_sticky_events()?;
+        self.review_stripped_state()?;
+        self.note_redacted_state()?;
         self.save_parts();
         let mark = self.mark();
         let is_news = mark != self.log.marked().1;
@@ -390,6 +397,7 @@ impl Engine {
             additions: self.supplied.additions.clone(),
             guesses: self.supplied.guesses.clone(),
             forgone: Arc::clone(&self.supplied.forgone),
+            stripped: self.stripped.sought(),
             has_doubtful_levels: !self.supplied.doubtful_levels.is_empty(),
             awaits_witnesses: self.supplied.awaits_witnesses() && !self.join.is_partial(),
             to_backfill: self.to_backfill(),

@@ -5,7 +5,8 @@ use wade_graph::{EventIndex, Listed, Verified};
 
 use super::Room;
 use crate::{
-    Arrival, Authenticity, Backfilled, Giver, History, KeySearch, LostParents, Result,
+    Arrival, Authenticity, Backfilled, ContentSearch, Giver, History, KeySearch, LostParents,
+    Result,
     engine::{Demand, Engine},
     writer::Urgency,
 };
@@ -93,6 +94,14 @@ impl Room {
     /// stored nor among them. Live events wait meanwhile, so give about a thousand at most.
     pub async fn store_outliers(&self, events: Vec<Verified>) -> Result<Vec<Verified>> {
         self.writer.call_favoured(move |engine| engine.store_outliers(events, Demand::Soon)).await
+    }
+
+    /// Records how far the searches for some [stripped](crate::Status::stripped) events have come.
+    pub async fn record_content_searches(
+        &self,
+        searches: Vec<(EventIndex, ContentSearch)>,
+    ) -> Result<()> {
+        self.update(move |engine| engine.record_content_searches(searches)).await
     }
 
     /// Takes a finding on a stored event whose key was contradicted. A later one may overturn it.

@@ -317,7 +317,8 @@ impl View {
         let slot = Slot::of(StateEventType::RoomServerAcl);
         let current = self.status.state.known().get(self, slot)?.map(|entry| entry.event);
         let confirmed = self.status.confirmed_state.event(self, slot)?;
-        Ok(confirmed.filter(|confirmed| Some(confirmed.index) != current))
+        Ok(confirmed
+            .filter(|confirmed| Some(confirmed.index) != current && !confirmed.lacks_content()))
     }
 
     fn whole(&self, event: Arc<Event>) -> Result<Disclosed> {

@@ -10,7 +10,7 @@ use super::{
     record::{AuthNumbers, Hashes, PackedEvent, Record, Summary, garbled, gone},
 };
 use crate::{
-    Batch, Error, Result, Store,
+    Batch, Error, Result, Store, StreamPosition,
     tables::Table,
     value::{Row, pack, params, unpack},
 };
@@ -200,6 +200,33 @@ impl Store {
         Ok(found)
     }
 
+    /// The state events without their content among the next `limit` events, starting at `from`, and
+    /// where to go on. `None` if no event is left.
+    pub fn stripped_state(
+        &self,
+        room: RoomNumber,
+        from: EventIndex,
+        limit: usize,
+    ) -> Result<Option<(Vec<EventIndex>, EventIndex)>> {
+        let (mut unread, mut found) = (from.0.into()..1 << u32::BITS, Vec::new());
+        let records = self.stretch(Table::Events, room, &mut unread, Direction::Forward, limit)?;
+        for (index, bytes) in &records {
+            let Summary { intact, slot, .. } = unpack::<Record<'_>>(bytes)?.summary()?;
+            found.extend((!intact && slot.is_some()).then(|| index_of(*index)));
+        }
+        Ok(records.last().map(|(last, _)| (found, index_of(last + 1))))
+    }
+
+    /// The state events that have got their content, or may have been redacted, after `since`.
+    pub fn content_changes(
+        &self,
+        room: RoomNumber,
+        since: StreamPosition,
+    ) -> Result<Vec<EventHash>> {
+        let sql = "SELECT DISTINCT event FROM content_changes WHERE room = ?1 AND position > ?2";
+        self.values(sql, params![room, since])
+    }
+
     /// False only if no redaction names it.
     pub fn may_be_targeted(&self, event: EventHash) -> bool {
         self.committer.targets.may_include(event)
@@ -269,6 +296,12 @@ impl Batch {
             event.index.0.into(),
             Record::pack(event, Body::Intact, numbers, &[]),
         );
+    }
+
+    /// See [`Store::content_changes`].
+    pub fn add_content_change(&mut self, room: RoomNumber, event: EventHash) {
+        let sql = "INSERT INTO content_changes VALUES (?1, ?2, ?3) ON CONFLICT DO NOTHING";
+        self.push_at_position(sql, params![room, event]);
     }
 
     /// Has the event indexed again.

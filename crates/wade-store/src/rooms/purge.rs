@@ -81,6 +81,7 @@ pub(super) fn tables_of_history() -> impl Iterator<Item = &'static str> {
 const BY_NUMBER: &[Rows] = &[
     rows!("audience" ("room, server_name") where "room = ?1"),
     rows!("changed_events" ("room, position, event") where "room = ?1"),
+    rows!("content_changes" ("room, position, event") where "room = ?1"),
     rows!("erasures" ("room, position, target") where "room = ?1"),
     rows!("gap_notices" ("room, position") where "room = ?1"),
     rows!("indexed_stretches" ("room, participation") where "room = ?1"),

@@ -68,6 +68,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("delayed_stickiness.sql"),
     include_str!("profile_fields.sql"),
     include_str!("held_invites.sql"),
+    include_str!("content_changes.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

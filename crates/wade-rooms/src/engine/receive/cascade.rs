@@ -71,7 +71,7 @@ impl Engine {
     /// as a power-level event's `notifications`.
     pub(crate) fn reconsider_restored(&mut self, index: EventIndex) -> Result<()> {
         let event = self.buffer.event(index)?;
-        if !event.loses_rules_when_redacted() {
+        if !self.may_be_misjudged_if_stripped(&event)? {
             return Ok(());
         }
         self.merges.forget();

@@ -27,4 +27,5 @@ pub(super) mod soft_failure;
 mod spooled;
 pub(super) mod stalled_timeline;
 mod state_before_gap;
+pub(super) mod stripped_state;
 pub(super) mod stuck;

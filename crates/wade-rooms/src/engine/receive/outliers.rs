@@ -62,9 +62,7 @@ impl Engine {
         if (body, event.body()) == (Body::Redacted, Body::Intact)
             && (event.is_proven() || is_unproven)
         {
-            self.buffer.restore(index, Pdu::clone(event))?;
-            self.reconsider_restored(index)?;
-            self.review_if_levels(&*self.buffer.event(index)?);
+            self.restore(index, event)?;
         }
         if is_unproven && event.is_proven() {
             self.prove(index, event)?;
@@ -116,6 +114,9 @@ impl Engine {
             }
         } else {
             self.restrictions.note_stored(&event);
+        }
+        if body == Body::Redacted {
+            self.note_stripped(&event)?;
         }
         if self.cache().store.may_be_targeted(event.hash()) {
             self.review_if_levels(&event);

@@ -1,6 +1,6 @@
 //! What follows from a change of the current state: our users' memberships, and the destinations.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use ruma::{OwnedUserId, ServerName, events::StateEventType, serde::Raw};
 use wade_graph::{Change, Event, Graph, Membership, Prefix, RoomState, ServerAcl, Slot, State};
@@ -40,11 +40,24 @@ impl Engine {
         let event = self.state().event(&self.buffer, StateEventType::RoomServerAcl)?;
         // Not by number: an intact copy may have replaced a redacted one.
         if event.as_ref().map(Arc::as_ptr) != self.announced.acl_event.as_ref().map(Arc::as_ptr) {
-            let parsed = event.as_deref().map(|event| ServerAcl::set_by(event));
+            let parsed = self.last_whole_acl(event.clone())?.map(|event| ServerAcl::set_by(&event));
             (self.announced.acl_event, self.announced.acl) =
                 (event, parsed.unwrap_or_default().into());
         }
         Ok(())
+    }
+
+    /// A stripped `acl` would deny everybody, and then neither the whole one nor the next could reach us.
+    /// So the one that it replaced stays in force, if we know that (ruling 26).
+    fn last_whole_acl(&mut self, mut acl: Option<Arc<Event>>) -> Result<Option<Arc<Event>>> {
+        // States that peers have told may lead in a circle.
+        let mut passed = BTreeSet::new();
+        while let Some(stripped) = acl.take_if(|it| it.lacks_content() && passed.insert(it.index)) {
+            if let Some(before) = self.buffer.meta(stripped.index)?.state_before() {
+                acl = before.event(&self.buffer, StateEventType::RoomServerAcl)?;
+            }
+        }
+        Ok(acl)
     }
 
     pub(crate) fn announce(&mut self) -> Result<()> {

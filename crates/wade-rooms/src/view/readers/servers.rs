@@ -108,6 +108,16 @@ impl View {
         }
     }
 
+    /// Whether history visibility may have a peer strip `event` for us. We may not know the state before it,
+    /// so only a setting that is older and still in force says that it does not.
+    pub fn may_be_hidden_from_us(&self, event: &Event) -> Result<bool> {
+        let setting = self.status.state.event(self, StateEventType::RoomHistoryVisibility)?;
+        let may_be_closed = setting.is_some_and(|it| {
+            HistoryVisibility::set_by(&it) < HistoryVisibility::Shared || it.depth() > event.depth()
+        });
+        Ok(may_be_closed || !self.is_visible_to_us(event)?)
+    }
+
     /// A server that the ACL shuts out is still sent what came before, and so hears of that.
     pub(in crate::view) fn acl_allowed(&self, server: &ServerName, basis: &Basis) -> Result<bool> {
         match basis.before.state() {
@@ -145,7 +155,9 @@ impl View {
         }
         Ok(match basis.before {
             Before::Known(state @ RoomState::Full(_)) if !is_message => all_or(
-                self.allows(server, state, self.visibility_at(event, state)?)?,
+                // `/state` would give it whole, and the server would judge by a stripped copy (ruling 26).
+                event.state_key().is_some() && self.is_open_to(server)?
+                    || self.allows(server, state, self.visibility_at(event, state)?)?,
                 Share::Redacted,
             ),
             // Others cite it, and `/state` would give it to any member.
@@ -156,7 +168,8 @@ impl View {
                 Share::Undecided
             }
             Before::Known(state @ RoomState::Full(_)) if !self.rests_on_one_peer(basis) => all_or(
-                self.allows(server, state, self.visibility_at(event, state)?)?,
+                self.allows(server, state, self.visibility_at(event, state)?)?
+                    || self.is_redaction_owed_to(server, event)?,
                 Share::Redacted,
             ),
             Before::Known(state) | Before::SignedOn(state) => {
@@ -175,6 +188,25 @@ impl View {
             Before::Unknown if !basis.meta.fails_auth_events => Share::Undecided,
             Before::Unknown => Share::Redacted,
         })
+    }
+
+    /// Whether `event` has redacted what `server` may hold whole, and a stripped copy would not say what.
+    fn is_redaction_owed_to(&self, server: &ServerName, event: &Event) -> Result<bool> {
+        let keeps_target = self.version().rules().redaction.content_field_redacts;
+        let target = event.redacts(self.version()).filter(|_| !keeps_target);
+        let Some(target) = target.map(|id| self.find(&id)).transpose()?.flatten() else {
+            return Ok(false);
+        };
+        if !self.is_open_to(server)?
+            || self.cache.redaction_of(&target)?.is_none_or(|it| it.index != event.index)
+        {
+            return Ok(false);
+        }
+        match self.basis(&target)?.before.state() {
+            _ if target.state_key().is_some() => Ok(true),
+            Some(then) => self.allows(server, then, self.visibility_at(&target, then)?),
+            None => Ok(is_about(server, &target)),
+        }
     }
 
     /// The rules of history visibility, for a server that is or was in the room.

@@ -21,6 +21,7 @@ mod resync;
 mod returning;
 mod routes;
 mod snapshots;
+mod stripped_state;
 mod told_states;
 mod transactions;
 mod unfinished;

@@ -9,6 +9,7 @@
 
 mod pair;
 mod rejoined;
+mod stripped_state;
 mod unfinished;
 
 use std::{

@@ -1,0 +1,205 @@
+//! Seeking whole the state events that a room holds [stripped](wade_rooms::Status::stripped) (ruling 26).
+//!
+//! The witnesses and the event's own server are asked for it. Most servers apply history visibility to
+//! `/event` and not to `/state`, so where that may be the reason, only their state settles it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use ruma::{OwnedEventId, OwnedServerName};
+use tokio::time::{self, Instant};
+use wade_graph::{Event, EventIndex, Graph, Prefix};
+use wade_keys::Route;
+use wade_rooms::{ContentSearch, MAX_MODERATORS, Room, Rooms, Status, View};
+use wade_tasks::{Backoff, spawn_worker};
+
+use super::{Copies, PeerClient, PeerClients, Question};
+use crate::failure::{Failure, Result};
+
+const ROUNDS: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_hours(1));
+/// A member can cause any number of rounds, so each is followed by a rest of so many times its downloads.
+const REST: u32 = 4;
+const STATE_TIMEOUT: Duration = Duration::from_mins(2);
+/// A state with more entries is downloaded from one witness only.
+const LARGE_STATE: u32 = 10_000;
+/// With fewer witnesses than this, other members are asked too.
+const FEWEST_ASKED: usize = 3;
+
+struct Sought {
+    event: Arc<Event>,
+    holders: BTreeSet<OwnedServerName>,
+    proof: Proof,
+}
+
+/// What shows that a server has no more than a stripped copy.
+#[derive(PartialEq)]
+enum Proof {
+    Event,
+    StateBefore(OwnedEventId),
+    /// No event follows it yet, so no state that can be asked for has it.
+    NoneYet,
+}
+
+/// The servers that have shown it, for each event.
+type Heard = BTreeSet<(EventIndex, OwnedServerName)>;
+
+impl PeerClients {
+    pub async fn seek_stripped_state(self, rooms: Rooms) {
+        let mut attended = BTreeSet::new();
+        loop {
+            for room in rooms.awaiting_content().await {
+                if attended.insert(room.view().number()) {
+                    spawn_worker("stripped state", self.clone().keep_seeking(room));
+                }
+            }
+        }
+    }
+
+    async fn keep_seeking(self, room: Room) {
+        let (mut watch, mut heard, mut pause) = (room.watch(), Heard::new(), ROUNDS.first);
+        while watch.wait_for(|it| !it.state.is_partial() && !it.stripped.is_empty()).await.is_ok() {
+            let before = room.status();
+            pause = if before.awaits_content() { ROUNDS.first } else { ROUNDS.after(pause) };
+            heard.retain(|(event, _)| before.stripped.contains_key(event));
+            let awaits_a_child = self.ask_holders(&room, &mut heard).await.unwrap_or_else(|why| {
+                tracing::warn!(room = %room.id(), "stripped state will be sought again: {why}");
+                false
+            });
+            time::sleep(ROUNDS.first).await;
+            let has_news = |now: &Status| {
+                now.awaits_content()
+                    || now.is_comparable() && !before.is_comparable()
+                    || awaits_a_child && now.heads != before.heads
+            };
+            if time::timeout(pause, room.until(has_news)).await.is_ok() {
+                pause = Duration::ZERO;
+            }
+        }
+    }
+
+    /// Asks all who have not been `heard`. Says whether some event has [no proof yet](Proof::NoneYet).
+    async fn ask_holders(&self, room: &Room, heard: &mut Heard) -> Result<bool> {
+        let (listed, sought, is_large) = room.read(plan).await?;
+        let mut searches =
+            BTreeMap::from_iter(listed.into_iter().map(|it| (it, ContentSearch::Over)));
+        let (servers, mut downloading) =
+            (BTreeSet::from_iter(sought.iter().flat_map(|it| it.holders.clone())), Duration::ZERO);
+        let is_member = room.status().is_comparable();
+        for server in servers.into_iter().filter(|_| is_member) {
+            let source = self.source(room, server.clone()).by(Route::BetterCopy);
+            let mut loaded = BTreeSet::new();
+            for it in &sought {
+                let index = it.event.index;
+                if !it.holders.contains(&server) || heard.contains(&(index, server.clone())) {
+                    continue;
+                }
+                match source.seek_whole(it, &mut loaded, &mut downloading).await {
+                    Ok(()) if it.proof == Proof::NoneYet => {}
+                    Ok(()) if is_large && it.proof != Proof::Event => {
+                        heard.extend(it.holders.iter().map(|holder| (index, holder.clone())));
+                    }
+                    Ok(()) => _ = heard.insert((index, server.clone())),
+                    Err(why) if it.proof == Proof::Event && is_not_found(&why) => {}
+                    Err(why) => {
+                        tracing::debug!(room = %room.id(), "no content for the state yet: {why}");
+                        break;
+                    }
+                }
+            }
+        }
+        for Sought { event, holders, .. } in &sought {
+            if holders.is_empty()
+                || holders.iter().any(|it| !heard.contains(&(event.index, it.clone())))
+            {
+                searches.insert(event.index, ContentSearch::Unfinished);
+            }
+        }
+        room.record_content_searches(searches.into_iter().collect()).await?;
+        time::sleep(REST * downloading).await;
+        Ok(sought.iter().any(|it| it.proof == Proof::NoneYet))
+    }
+}
+
+impl PeerClient {
+    /// Gives the room the whole event, if this server has it. Its states before the `loaded` events are stored.
+    async fn seek_whole(
+        &self,
+        Sought { event, proof, .. }: &Sought,
+        loaded: &mut BTreeSet<OwnedEventId>,
+        downloading: &mut Duration,
+    ) -> Result<()> {
+        let id = event.id().to_owned();
+        if matches!(proof, Proof::StateBefore(at) if loaded.contains(at))
+            || self.room.read(move |view| view.has_intact(&id)).await?
+        {
+            return Ok(());
+        }
+        match self.ask_only(Question::Event(event.id().into(), Copies::Intact)).await {
+            Ok(answer) if !answer.events.is_empty() => {
+                return Ok(self.room.store_outliers(answer.events).await.map(drop)?);
+            }
+            Err(why) if !is_not_found(&why) || *proof == Proof::Event => return Err(why),
+            _ => {}
+        }
+        if let Proof::StateBefore(at) = proof {
+            let (_turn, began) = (self.whole_states().take(self.room.id()).await, Instant::now());
+            self.by(Route::State).load_state(at, STATE_TIMEOUT).await?;
+            *downloading += began.elapsed();
+            loaded.insert(at.clone());
+        }
+        Ok(())
+    }
+}
+
+fn is_not_found(failure: &Failure) -> bool {
+    failure.anybodys_refusal().is_some_and(|it| it.status == 404)
+}
+
+/// The events that the room lists, those of them that are worth asking for, and whether its state is large.
+fn plan(view: &View) -> Result<(Vec<EventIndex>, Vec<Sought>, bool)> {
+    let Status { stripped, destinations, state, us, .. } = view.status();
+    let may_be_asked = |it: &OwnedServerName| it != us && destinations.contains(it);
+    let named = view.status().via.iter().cloned().chain(view.moderators_servers(MAX_MODERATORS)?);
+    let mut witnesses = BTreeSet::from_iter(named.filter(may_be_asked));
+    let others = destinations.servers().filter(|it| !witnesses.contains(*it)).cloned();
+    witnesses.extend(Vec::from_iter(others.take(FEWEST_ASKED.saturating_sub(witnesses.len()))));
+
+    let mut sought = Vec::new();
+    for &index in stripped.keys() {
+        let (event, meta) = (view.event(index)?, view.meta(index)?);
+        let may_be_hidden = view.may_be_hidden_from_us(&event)?;
+        // A large room's state has thousands of redacted members, and a peer had no other reason to strip these.
+        let is_redacted_member = event.membership().is_some()
+            && !may_be_hidden
+            && meta.log_index.is_none()
+            && !meta.is_rejected();
+        if is_redacted_member
+            || view.has_intact(event.id())?
+            || view.shown(event.clone())?.redacted_because.is_some()
+        {
+            continue;
+        }
+        let mut holders = witnesses.clone();
+        holders.extend(event.author().map(ToOwned::to_owned).filter(may_be_asked));
+        let proof = if may_be_hidden { state_with(view, &event)? } else { Proof::Event };
+        sought.push(Sought { event, holders, proof });
+    }
+    let is_large = state.known().tally(view, Prefix::ALL)?.entries > LARGE_STATE;
+    Ok((stripped.keys().copied().collect(), sought, is_large))
+}
+
+/// A state that has `event`. If ours lacks it, a peer's latest may have it, or have it in its auth chain.
+fn state_with(view: &View, event: &Event) -> Result<Proof> {
+    let Some(entry) = event.entry() else { return Ok(Proof::Event) };
+    let is_current = view.status().state.known().get(view, entry.slot)? == Some(entry);
+    for &head in &view.status().heads {
+        let Some(before) = view.meta(head)?.state_before() else { continue };
+        if !is_current || before.known().get(view, entry.slot)? == Some(entry) {
+            return Ok(Proof::StateBefore(view.event(head)?.id().to_owned()));
+        }
+    }
+    Ok(Proof::NoneYet)
+}

@@ -1,0 +1,194 @@
+//! State events that we hold without their content (ruling 26).
+//!
+//! A peer strips an event because it was redacted, or because it thinks that we may not read it. The copy
+//! does not say which. So each is noted as it is stored, whatever brought it, and is sought whole once
+//! it is in the current state or a verdict may turn on it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use ruma::events::TimelineEventType;
+use wade_graph::{Event, EventIndex, Graph, Membership, Pdu, Prefix, RoomState};
+use wade_store::Batch;
+
+use crate::{
+    ContentSearch, Result,
+    cache::ReadCache,
+    engine::{
+        Engine,
+        saved::{Part, Saved},
+    },
+};
+
+const SCANNED_IN_A_TURN: usize = 8192;
+const ALL_SCANNED: u32 = u32::MAX;
+
+pub(crate) struct StrippedState {
+    sought: Saved<Arc<BTreeMap<EventIndex, ContentSearch>>>,
+    /// Those on which nothing rests so far.
+    unused: Saved<BTreeSet<EventIndex>>,
+    /// A current state that has none of the `unused`.
+    reviewed: Option<RoomState>,
+    /// A database may be older than these lists, so each room's events are read once. So many have been.
+    scanned: Saved<u32>,
+}
+
+impl StrippedState {
+    pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
+        Ok(Self {
+            sought: Saved::load(cache, "sought stripped state")?,
+            unused: Saved::load(cache, "unused stripped state")?,
+            reviewed: None,
+            scanned: Saved::load(cache, "scanned for stripped state")?,
+        })
+    }
+
+    pub(crate) fn sought(&self) -> Arc<BTreeMap<EventIndex, ContentSearch>> {
+        Arc::clone(&self.sought)
+    }
+
+    pub(crate) fn skip_scan(&mut self) {
+        *self.scanned = ALL_SCANNED;
+    }
+
+    pub(crate) fn has_work(&self) -> bool {
+        *self.scanned != ALL_SCANNED
+    }
+
+    fn seek(&mut self, event: EventIndex) {
+        self.unused.remove(&event);
+        Arc::make_mut(&mut self.sought).insert(event, ContentSearch::Due);
+    }
+
+    fn forget(&mut self, event: EventIndex) {
+        self.unused.remove(&event);
+        Arc::make_mut(&mut self.sought).remove(&event);
+    }
+}
+
+impl Part for StrippedState {
+    fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
+        self.sought.save(cache, batch);
+        self.unused.save(cache, batch);
+        self.scanned.save(cache, batch);
+    }
+}
+
+impl Engine {
+    /// `event` is stored without its content.
+    pub(super) fn note_stripped(&mut self, event: &Event) -> Result<()> {
+        if event.state_key().is_none() {
+            return Ok(());
+        } else if self.may_be_misjudged_if_stripped(event)? || self.is_in_current_state(event)? {
+            self.stripped.seek(event.index);
+        } else {
+            self.stripped.unused.insert(event.index);
+        }
+        Ok(())
+    }
+
+    /// Whether its verdict, or that of an event which cites it, may turn on what a redaction strips.
+    pub(super) fn may_be_misjudged_if_stripped(&mut self, event: &Event) -> Result<bool> {
+        let redaction = &self.version.rules().redaction;
+        Ok(event.loses_rules_when_redacted()
+            || event.membership() == Some(Membership::Join)
+                && !redaction.keep_room_member_join_authorised_via_users_server
+                && self.buffer.meta(event.index)?.fails_auth_events)
+    }
+
+    fn is_in_current_state(&self, event: &Event) -> Result<bool> {
+        let Some(entry) = event.entry() else { return Ok(false) };
+        Ok(self.current.state().get(&self.buffer, entry.slot)? == Some(entry))
+    }
+
+    /// Puts the `whole` event in the place of its stripped copy, and corrects what rested on that.
+    pub(super) fn restore(&mut self, index: EventIndex, whole: &Pdu) -> Result<()> {
+        self.buffer.restore(index, whole.clone())?;
+        let (event, was_rejected) =
+            (self.buffer.event(index)?, self.buffer.meta(index)?.is_rejected());
+        self.reconsider_restored(index)?;
+        self.review_if_levels(&event);
+        self.review_if_levels_are_redacted_by(&event)?;
+        self.note_state_redacted_by(&event)?;
+        if event.state_key().is_none() {
+            return Ok(());
+        }
+        self.stripped.forget(index);
+        if self.is_in_current_state(&event)? {
+            self.buffer.batch.add_content_change(self.buffer.cache.number, event.hash());
+            self.log.count_correction();
+        }
+        // What we rejected was left out of the states that peers told us. The witnesses' lists put it back.
+        if was_rejected && !self.buffer.meta(index)?.fails_auth_events
+            || *event.kind() == TimelineEventType::RoomThirdPartyInvite
+        {
+            for told in self.supplied.at().clone() {
+                self.supplied.check(told, &self.identity.server_name);
+            }
+        }
+        Ok(())
+    }
+
+    /// See [`crate::Room::record_content_searches`].
+    pub(crate) fn record_content_searches(&mut self, searches: Vec<(EventIndex, ContentSearch)>) {
+        for (event, search) in searches {
+            if search == ContentSearch::Over {
+                self.stripped.forget(event);
+            } else if self.stripped.sought.get(&event).is_some_and(|it| *it != search) {
+                Arc::make_mut(&mut self.stripped.sought).insert(event, search);
+            }
+        }
+    }
+
+    /// Seeks those that have entered the current state. Only for a commit.
+    pub(crate) fn review_stripped_state(&mut self) -> Result<()> {
+        self.scan_for_stripped_state()?;
+        let now = self.state();
+        let candidates = match self.stripped.reviewed.replace(now) {
+            _ if self.stripped.unused.is_empty() => return Ok(()),
+            Some(then) if then.is_partial() == now.is_partial() => {
+                let changes = then.known().diff(&self.buffer, now.known(), Prefix::ALL)?;
+                let entered = changes.iter().filter_map(|change| Some(change.new?.event));
+                entered.filter(|event| self.stripped.unused.contains(event)).collect()
+            }
+            _ => self.stripped.unused.clone(),
+        };
+        for event in candidates {
+            if self.is_in_current_state(&*self.buffer.event(event)?)? {
+                self.stripped.seek(event);
+            }
+        }
+        Ok(())
+    }
+
+    fn scan_for_stripped_state(&mut self) -> Result<()> {
+        if !self.stripped.has_work() {
+            return Ok(());
+        }
+        let (cache, from) = (self.cache(), EventIndex(*self.stripped.scanned));
+        let step = cache.store.stripped_state(cache.number, from, SCANNED_IN_A_TURN)?;
+        let (found, next) = step.unwrap_or((Vec::new(), EventIndex(ALL_SCANNED)));
+        *self.stripped.scanned = next.0;
+        found.into_iter().try_for_each(|event| self.note_stripped(&*self.buffer.event(event)?))
+    }
+
+    /// A client may never be given the redactions that this commit shows, so it is given their targets again.
+    pub(crate) fn note_redacted_state(&mut self) -> Result<()> {
+        for event in Vec::from_iter(self.buffer.uncommitted_rows().map(|row| row.event)) {
+            self.note_state_redacted_by(&*self.buffer.event(event)?)?;
+        }
+        Ok(())
+    }
+
+    fn note_state_redacted_by(&mut self, event: &Event) -> Result<()> {
+        let Some(target) = event.redacts(self.version) else { return Ok(()) };
+        let target = self.buffer.find(&target)?.map(|it| self.buffer.event(it)).transpose()?;
+        if let Some(target) = target.filter(|it| it.state_key().is_some()) {
+            self.buffer.batch.add_content_change(self.buffer.cache.number, target.hash());
+            self.log.count_notice();
+        }
+        Ok(())
+    }
+}
