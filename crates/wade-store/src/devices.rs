@@ -219,6 +219,7 @@ impl Batch {
         self.touch((user, device), Kind::OneTimeKeys);
         self.touch((user, device), Kind::ToDevice);
         self.remove_pushers_of(user, device);
+        self.remove_transactions_of(user, device);
         for sql in [
             "DELETE FROM devices WHERE user_id = ?1 AND device_id = ?2",
             "DELETE FROM retired_tokens WHERE user_id = ?1 AND device_id = ?2",

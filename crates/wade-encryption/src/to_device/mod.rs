@@ -84,9 +84,12 @@ impl ToDevice {
         contents: Box<RawValue>,
     ) -> Result<()> {
         checks::name("event type", event_type)?;
-        let id = digest(&json!([device, event_type, transaction]));
+        let (device, transaction) = (device.to_owned(), transaction.to_owned());
         let (this, user, event_type) = (self.clone(), sender.to_owned(), event_type.to_owned());
         let prepare = move |store: &Store| -> Result<_> {
+            // The family tells the device from a deleted one that had the same ID.
+            let family = store.token_family(&user, &device)?.map(|family| family.0);
+            let id = digest(&json!([device, family, event_type, transaction]));
             if store.has_to_device_id(user.as_str(), &id)? {
                 return Ok(None);
             }
@@ -100,9 +103,9 @@ impl ToDevice {
             this.peers.admit_strangers(sender, edus.iter().map(|it| &*it.destination))?;
             this.from_users.charge(&user, cost);
             this.peers.charge_disk(&user, cost.saturating_sub(contents.get().len()));
-            Ok(Some((batch, edus)))
+            Ok(Some((id, batch, edus)))
         };
-        let Some((mut batch, edus)) = self.store.read(prepare).await? else { return Ok(()) };
+        let Some((id, mut batch, edus)) = self.store.read(prepare).await? else { return Ok(()) };
         batch.add_to_device_id(sender.as_str(), &id, limits::TO_DEVICE_IDS);
         self.commit_once(batch, sender, edus).await
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ruma::{OwnedDeviceId, OwnedTransactionId, OwnedUserId};
+use ruma::{DeviceId, OwnedDeviceId, OwnedTransactionId, OwnedUserId, UserId};
 use wade_graph::EventIndex;
 
 use super::{RoomNumber, index_of};
@@ -63,6 +63,16 @@ impl Store {
 }
 
 impl Batch {
+    /// A later device with the same ID may use the same transaction IDs. Those of delayed events
+    /// stay: the server draws them, and they keep such an event from being sent twice.
+    pub(crate) fn remove_transactions_of(&mut self, user: &UserId, device: &DeviceId) {
+        self.push(
+            "DELETE FROM client_transactions WHERE room IN (SELECT room FROM rooms)
+             AND user_id = ?1 AND device_id = ?2 AND scope <> 'delayed'",
+            params![user, Key(device.as_str())],
+        );
+    }
+
     pub fn add_transaction(
         &mut self,
         room: RoomNumber,
