@@ -21,8 +21,6 @@ use self::unconfirmed::{Unconfirmed, is_no_member};
 use crate::sharing::{Sharing, is_remote_member, require_own_user};
 
 const EDU_TYPE: &str = "m.receipt";
-/// For each user in each room. A thread whose receipt is lost to this may count as unread again.
-const MAX_OWN_THREADS: u32 = 1000;
 /// Other servers' users' receipts only put a picture beside a message.
 const MAX_REMOTE_THREADS: u32 = 20;
 const PER_COMMIT: usize = 500;
@@ -115,7 +113,7 @@ impl Receipts {
             time: MilliSecondsSinceUnixEpoch::now().get().into(),
         };
         let mut batch = Batch::default();
-        batch.set_receipt(&receipt, MAX_OWN_THREADS);
+        batch.set_receipt(&receipt, None);
         self.store.commit(batch).await?;
         if receipt.is_private {
             return Ok(());
@@ -217,7 +215,7 @@ fn checked(view: &View, claimed: Vec<Claimed>) -> wade_rooms::Result<(Batch, Vec
             event_id,
             time: data.ts.unwrap_or_else(MilliSecondsSinceUnixEpoch::now).get().into(),
         };
-        batch.set_receipt(&receipt, MAX_REMOTE_THREADS);
+        batch.set_receipt(&receipt, Some(MAX_REMOTE_THREADS));
     }
     Ok((batch, omitted))
 }

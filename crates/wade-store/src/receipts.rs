@@ -77,9 +77,9 @@ impl Batch {
         self.push("DELETE FROM receipts WHERE user_id = ?1 AND room_id = ?2", params![user, room]);
     }
 
-    /// A receipt never moves backwards. The user keeps those of at most `max_threads` threads in
-    /// the room, and loses the oldest.
-    pub fn set_receipt(&mut self, receipt: &Receipt, max_threads: u32) {
+    /// A receipt never moves backwards. Given `max_threads`, the user keeps those of at most that many
+    /// threads in the room, and loses the oldest.
+    pub fn set_receipt(&mut self, receipt: &Receipt, max_threads: Option<u32>) {
         let Receipt { room_id, user_id, is_private, thread, event_id, log_index, time } = receipt;
         let (room, user, thread) = (&**room_id, &**user_id, thread.as_deref().unwrap_or_default());
         self.push_at_position(
@@ -91,7 +91,7 @@ impl Batch {
                 OR excluded.log_index > receipts.log_index",
             params![room, user, *is_private, thread, &**event_id, *log_index, *time],
         );
-        if thread.starts_with('$') {
+        if let Some(max_threads) = max_threads.filter(|_| thread.starts_with('$')) {
             self.push(
                 "DELETE FROM receipts
                  WHERE user_id = ?1 AND room_id = ?2 AND is_private = ?3 AND thread IN (

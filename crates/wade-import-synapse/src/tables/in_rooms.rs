@@ -59,7 +59,7 @@ fn receipts(steps: Steps<'_>, rooms: &CopiedRooms) -> Result<()> {
         let meta = find(steps.store, room, &event_id)?.map(|it| steps.store.meta(room, it));
         let (log_index, time) = (meta.transpose()?.and_then(|it| it.log_index), ts.unwrap_or(0));
         let receipt = Receipt { room_id, user_id, is_private, thread, event_id, log_index, time };
-        batch.set_receipt(&receipt, u32::MAX);
+        batch.set_receipt(&receipt, None);
         Ok(())
     })
 }
