@@ -95,7 +95,10 @@ impl AccountData {
         self.replace(key, |old| {
             let mut content = parse_or_default(old);
             change(&mut content)?;
-            to_raw_value(&content).map_err(MatrixError::internal)
+            let new = to_raw_value(&content).map_err(MatrixError::internal)?;
+            // What is nested too deeply to be read back would count as the default, and erase the rest.
+            serde_json::from_str::<T>(new.get()).map_err(MatrixError::bad_json)?;
+            Ok(new)
         })
         .await
     }
