@@ -156,7 +156,11 @@ impl Feed {
                 self.store.commit(batch).await?;
                 saved_at = Instant::now();
                 self.send_all(transactions).await?;
-            } else {
+            } else if !transactions.is_empty() {
+                // The clock may be behind these IDs after a restart, so they are saved as used.
+                let mut batch = Batch::default();
+                batch.add_appservice_transactions(self.appservice.id(), self.last_id, &[]);
+                self.store.commit(batch).await?;
                 for transaction in &transactions {
                     self.send(&transaction.id.to_string(), &transaction.body).await.ok();
                 }
