@@ -155,7 +155,14 @@ impl Upgrade {
         let mut first = vec![join, draft(user, Kind::RoomPowerLevels, first_levels)];
         let mut closing = Vec::new();
         for kind in SETTINGS {
-            let content = state_content(old, kind.clone())?;
+            let mut content = state_content(old, kind.clone())?;
+            // Clients go on encrypting after this event is redacted or emptied.
+            if kind == Kind::RoomEncryption
+                && !content["algorithm"].is_string()
+                && old.status().state.event(old, Kind::RoomEncryption)?.is_some()
+            {
+                content = json!({ "algorithm": "m.megolm.v1.aes-sha2" });
+            }
             if content.as_object().is_some_and(|content| !content.is_empty()) {
                 if kind == Kind::RoomCanonicalAlias {
                     closing.push(draft(user, kind.clone(), json!({})));
