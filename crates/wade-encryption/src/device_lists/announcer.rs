@@ -31,7 +31,7 @@ use wade_store::{Batch, Store, encryption::Reader};
 use super::{
     changes::present_users,
     recipients::{Reach, recipients},
-    tracking::{joined_rooms, may_be_tracked},
+    tracking::{joined_rooms, may_be_tracked, rooms_with},
     updates::{device_update, no_such_device, signing_update},
 };
 
@@ -295,7 +295,7 @@ impl Announcer {
     /// The version is read before the rooms. Whoever enters a room later fetches the new list.
     fn prepare(&self, user: &UserId, occasion: Occasion) -> Result<(Batch, Vec<Durable>)> {
         let (latest, mut batch) = (self.store.device_list_version(user)?, Batch::default());
-        let rooms = joined_rooms(&self.store, &self.rooms, user)?;
+        let rooms = rooms_with(&self.store, &self.rooms, user)?;
         if matches!(occasion, Occasion::Change | Occasion::Loss) {
             batch.set_device_list_announced(user, latest.version);
             for view in rooms.iter().map(Room::view) {

@@ -42,6 +42,13 @@ pub(super) fn came_after_our_join(view: &View, member: &Entry) -> Result<bool> {
     Ok(view.log_entry(member.event)?.is_some_and(|entry| !entry.is_backfilled()))
 }
 
+/// The rooms whose members encrypt for `user`, who [may only be invited](is_present).
+pub(super) fn rooms_with(store: &Store, rooms: &Rooms, user: &UserId) -> Result<Vec<Room>> {
+    let mut records = store.memberships(user)?;
+    records.retain(|it| matches!(it.membership, Membership::Join | Membership::Invite));
+    Ok(records.iter().filter_map(|record| rooms.get(&record.room_id)).collect())
+}
+
 pub(super) fn joined_rooms(store: &Store, rooms: &Rooms, user: &UserId) -> Result<Vec<Room>> {
     let joined =
         store.memberships(user)?.into_iter().filter(|it| it.membership == Membership::Join);
