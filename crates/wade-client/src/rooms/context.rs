@@ -11,7 +11,7 @@ use wade_http::{JsonStream, Result};
 use wade_index::{Indexer, Reader};
 use wade_limits::reading::PAGE_EVENTS;
 use wade_rooms::{
-    Cut, Display, Error, HistoryIndex, LogEntry, LogIndex, Order, Room, Rooms, Scroll, View,
+    Cut, Display, Error, HistoryIndex, LogEntry, LogIndex, Mark, Order, Room, Rooms, Scroll, View,
 };
 use wade_store::Store;
 
@@ -177,7 +177,10 @@ fn state_at(viewer: &Viewer, place: LogIndex) -> Result<RoomState> {
     let next =
         viewer.view.log(place..latest.log_end, Direction::Forward, Display::Hidden, 1)?.pop();
     let next = next.filter(|next| next.log_index == place && !next.state.is_partial());
-    Ok(next.map_or(latest.state, |next| next.state))
+    let Some(next) = next else { return Ok(latest.state) };
+    // Some events are shown whatever the history visibility, and their state is not.
+    let then = Mark { log_end: place, state: next.state, ..latest };
+    Ok(if viewer.may_see_state_at(then)? { then.state } else { latest.state })
 }
 
 pub(super) fn events_in(view: &View, state: RoomState, within: Prefix) -> Result<Vec<EventIndex>> {
