@@ -83,7 +83,7 @@ impl Viewer {
     }
 
     /// Whether the sender of `event` has had it erased for those who, like the user, were not there.
-    fn is_erased(&self, event: &Event) -> Result<bool> {
+    pub(crate) fn is_erased(&self, event: &Event) -> Result<bool> {
         Ok(self.view.is_erased(event) && self.membership_after(event)? != Some(Membership::Join))
     }
 
@@ -140,6 +140,12 @@ impl Viewer {
             for profile in [&mut presented.shown.event].into_iter().chain(&mut presented.replaced) {
                 if self.is_erased(profile)? {
                     *profile = self.view.without_content(profile);
+                }
+            }
+            if let Some(redaction) = &mut presented.shown.redacted_because {
+                let entry = self.view.entry_of(redaction.index)?;
+                if !entry.map_or(Ok(false), |entry| self.may_see(&entry))? {
+                    *redaction = self.view.without_content(redaction);
                 }
             }
             presented.membership = membership;

@@ -257,6 +257,9 @@ fn profiles<'e>(
     let mut profiles = BTreeMap::new();
     for index in viewer.senders(entries)? {
         let member = viewer.view.shown(viewer.view.event(index)?)?.event;
+        if viewer.is_erased(&member)? {
+            continue;
+        }
         let content: Value = member.content_as().unwrap_or_default();
         let profile = Profile {
             displayname: content["displayname"].as_str().map(Into::into),
