@@ -10,6 +10,7 @@
 mod features;
 mod pair;
 mod rejoined;
+mod stripped_state;
 mod unfinished;
 
 use std::{
