@@ -11,9 +11,6 @@ use wade_store::rooms::LogIndex;
 use super::redaction::{Levels, cited_levels, levels_before};
 use crate::{Result, engine::Engine};
 
-/// The walk runs on the room's writer. A fork that is longer keeps the verdicts that it has.
-const MOST_TRACED: usize = 8192;
-
 impl Engine {
     /// The state after `heads` has gone from `old` to `new`.
     pub(crate) fn weigh_crossed_redactions(
@@ -47,7 +44,7 @@ impl Engine {
         // The lowest depth and row of a redaction that has been found. Another way may lead to it, and
         // either can mislead: a depth is a claim, and a gap is filled late.
         let (mut found, mut lowest) = (BTreeMap::new(), (u64::MAX, LogIndex::MAX));
-        for _ in 0..MOST_TRACED {
+        loop {
             for (index, levels) in next.drain(..) {
                 let row = self.buffer.meta(index)?.log_index.filter(|&row| row > self.log.start());
                 if let Some(row) = row
@@ -62,7 +59,7 @@ impl Engine {
             }) {
                 return Ok(Some(found));
             }
-            let Some((row, (event, levels))) = frontier.pop_last() else { break };
+            let Some((row, (event, levels))) = frontier.pop_last() else { return Ok(Some(found)) };
             found.remove(&event.index);
             if is_affected(row, levels) && self.claims_power_to_redact(&event)? {
                 found.insert(event.index, levels);
@@ -77,7 +74,6 @@ impl Engine {
                 }
             }
         }
-        Ok(None)
     }
 
     /// The newest levels that led to both, and the first row since which `old` ones have lost.

@@ -8,3 +8,4 @@ pub(super) mod removed_senders;
 pub(super) mod resolve;
 pub(super) mod room_heads;
 pub(super) mod tips;
+mod traced;

@@ -13,10 +13,11 @@ use std::{
     sync::Arc,
 };
 
+use roaring::RoaringBitmap;
 use wade_graph::{Event, EventIndex, Graph, Prefix, State};
 use wade_store::rooms::LogIndex;
 
-use super::{merge_queue::Payer, resolve::Merge, room_heads::Heads};
+use super::{merge_queue::Payer, resolve::Merge, room_heads::Heads, traced::Traced};
 use crate::{
     Result,
     engine::{
@@ -24,10 +25,6 @@ use crate::{
         receive::authorize::{AuthMode, Basis},
     },
 };
-
-/// How many events are read at a time, to find out which events would be heads again. Beyond that
-/// a head goes on counting, and a merge then has it count on every server.
-const MAX_TRACED: usize = 8192;
 
 /// Each head that others are tested against together may cost a resolution.
 const MAX_RIVALS: usize = 8;
@@ -56,6 +53,14 @@ struct Succession {
 struct Without {
     events: Vec<Arc<Event>>,
     heads: Heads,
+    /// The `events`, and those that have been set aside just before them.
+    gone: RoaringBitmap,
+}
+
+impl Without {
+    fn nothing_more(heads: &Heads, gone: &RoaringBitmap) -> Self {
+        Self { events: Vec::new(), heads: heads.clone(), gone: gone.clone() }
+    }
 }
 
 enum Finding {
@@ -80,27 +85,33 @@ impl Engine {
     /// Says whether `heads` have changed. Unless they [are tested](Heads::are_tested) afterwards, a
     /// resolution is awaited.
     pub(crate) fn set_aside_raced(&mut self, heads: &mut Heads, pass: Pass) -> Result<bool> {
-        let (mut have_changed, mut reads) = (false, MAX_TRACED);
+        let (mut gone, mut traced) = (RoaringBitmap::new(), Traced::behind(heads.indexes()));
         // Each doubtful head may cost a resolution, and a crowd is merged away in any case.
         while !heads.are_tested() && heads.vacancies() > 0 {
-            match self.find_losers(heads, pass, &mut reads)? {
+            match self.find_losers(heads, &gone, pass, &mut traced)? {
                 Finding::AllCount => break,
-                Finding::Awaited => return Ok(have_changed),
+                Finding::Awaited => return Ok(!gone.is_empty()),
                 Finding::HaveLost(without) => {
                     without.events.iter().rev().try_for_each(|event| self.keep_outside(event))?;
-                    (*heads, have_changed) = (without.heads, true);
+                    (*heads, gone) = (without.heads, without.gone);
                 }
             }
         }
         heads.mark_tested();
-        Ok(have_changed)
+        Ok(!gone.is_empty())
     }
 
-    fn find_losers(&mut self, heads: &Heads, pass: Pass, reads: &mut usize) -> Result<Finding> {
+    fn find_losers(
+        &mut self,
+        heads: &Heads,
+        gone: &RoaringBitmap,
+        pass: Pass,
+        traced: &mut Traced,
+    ) -> Result<Finding> {
         let (doubtful, mut rivals) = (self.doubtful_heads(heads, pass)?, Vec::new());
         for (head, doubters) in doubtful {
-            let mut without = Without { events: Vec::new(), heads: heads.clone() };
-            self.take_away(&mut without, head, pass, reads)?;
+            let mut without = Without::nothing_more(heads, gone);
+            self.take_away(&mut without, head, pass, traced)?;
             match self.test(without, pass)? {
                 Finding::AllCount => {}
                 finding => return Ok(finding),
@@ -112,7 +123,7 @@ impl Engine {
             }
         }
         for rival in rivals {
-            let without = self.without_those_outside(heads, rival, pass, reads)?;
+            let without = self.without_those_outside(heads, gone, rival, pass, traced)?;
             match self.test(without, pass)? {
                 Finding::AllCount => {}
                 finding => return Ok(finding),
@@ -156,11 +167,12 @@ impl Engine {
     fn without_those_outside(
         &mut self,
         heads: &Heads,
+        gone: &RoaringBitmap,
         rival: State,
         pass: Pass,
-        reads: &mut usize,
+        traced: &mut Traced,
     ) -> Result<Without> {
-        let mut without = Without { events: Vec::new(), heads: heads.clone() };
+        let mut without = Without::nothing_more(heads, gone);
         let with_states = heads.indexes().zip(heads.states());
         let mut staying =
             BTreeSet::from_iter(with_states.filter_map(|(at, it)| (it == rival).then_some(at)));
@@ -171,7 +183,7 @@ impl Engine {
             staying.insert(head);
             let head = self.buffer.event(head)?;
             if !self.lets_in(self.mode_of(pass), rival, &head)? {
-                self.take_away(&mut without, head, pass, reads)?;
+                self.take_away(&mut without, head, pass, traced)?;
             }
         }
     }
@@ -182,13 +194,14 @@ impl Engine {
         without: &mut Without,
         head: Arc<Event>,
         pass: Pass,
-        reads: &mut usize,
+        traced: &mut Traced,
     ) -> Result<()> {
         if !self.is_in_anothers_state(&without.heads, &head)?
             && let Some(Succession { parents, successors }) =
-                self.succession(&without.heads, &head, pass, reads)?
+                self.succession(without, &head, pass, traced)?
         {
             without.heads.retract(head.index, self.author(&head), &parents, &successors);
+            without.gone.insert(head.index.0);
             without.events.push(head);
         }
         Ok(())
@@ -238,41 +251,25 @@ impl Engine {
     /// `None` if we cannot tell what the heads would be without `head`.
     fn succession(
         &mut self,
-        heads: &Heads,
+        Without { heads, gone, .. }: &Without,
         head: &Event,
         pass: Pass,
-        reads: &mut usize,
+        traced: &mut Traced,
     ) -> Result<Option<Succession>> {
-        let Some(mut parents) = self.possible_heads_before(head, pass, reads)? else {
+        let Some(mut parents) = self.possible_heads_before(head, pass)? else {
             return Ok(None);
         };
-        // An event that is neither deeper nor later in the log than a parent does not descend from it.
-        // Each of the two can mislead: a depth is a claim, and a gap is filled late.
-        let (mut depth, mut row) = (u64::MAX, Some(LogIndex::MAX));
-        for &parent in parents.keys() {
-            depth = depth.min(self.buffer.event(parent)?.depth());
-            row = row.min(self.buffer.meta(parent)?.log_index);
-        }
-        let (mut seen, mut successors) = (BTreeSet::new(), Vec::new());
-        let others = heads.indexes().filter(|&other| other != head.index);
-        for start in Vec::from_iter(others.chain(parents.keys().copied())) {
-            let mut unvisited = vec![start];
-            while let Some(index) = unvisited.pop().filter(|_| !parents.is_empty()) {
-                let event = self.buffer.event(index)?;
-                if event.depth() <= depth && self.buffer.meta(index)?.log_index <= row {
-                    continue;
-                }
-                let Some(left) = reads.checked_sub(1) else { return Ok(None) };
-                *reads = left;
-                for id in event.prev_events() {
-                    if let Some(ancestor) = self.buffer.find(id)?.filter(|&it| seen.insert(it)) {
-                        let is_covered = parents.remove(&ancestor).is_some();
-                        successors.extend((is_covered && heads.contains(start)).then_some(start));
-                        unvisited.push(ancestor);
-                    }
-                }
-            }
-        }
+        traced.go_back_to(&mut self.buffer, parents.keys().copied())?;
+        let (all, mut successors) = (BTreeSet::from_iter(parents.keys().copied()), Vec::new());
+        parents.retain(|&parent, _| {
+            let descendant = traced.descendant(
+                parent,
+                |it| heads.contains(it) || all.contains(&it),
+                |it| it == head.index || gone.contains(it.0),
+            );
+            successors.extend(descendant.filter(|&it| heads.contains(it)));
+            descendant.is_none()
+        });
         Ok(Some(Succession { parents: parents.into_iter().collect(), successors }))
     }
 
@@ -282,7 +279,6 @@ impl Engine {
         &mut self,
         head: &Event,
         pass: Pass,
-        reads: &mut usize,
     ) -> Result<Option<BTreeMap<EventIndex, Basis>>> {
         let (mode, start) = (self.mode_of(pass), self.log.start());
         let end = if let Pass::Reauthorization { before } = pass { before } else { LogIndex::MAX };
@@ -294,10 +290,7 @@ impl Engine {
         while let Some(id) = unvisited.pop() {
             let Some((index, meta)) = self.buffer.find_meta(&id)? else { return Ok(None) };
             let in_graph = mode.auth_result(&meta).filter(|_| meta.log_index < Some(end));
-            let (Some((result, provenance)), Some(left)) = (in_graph, reads.checked_sub(1)) else {
-                return Ok(None);
-            };
-            *reads = left;
+            let Some((result, provenance)) = in_graph else { return Ok(None) };
             if meta.below_join || meta.log_index < Some(start) || !seen.insert(index) {
                 continue;
             } else if mode.rejects(&meta) {
