@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// A banned user can keep a head in which they are joined, and must not learn of more and more
-/// events that way. After this many rows every honest head is deeper than their join anyway.
+/// events that way. After this many rows they wait only for a merge of the members' own fork.
 const MAX_WAIT_IN_ROWS: u64 = 256;
 /// A dead server never takes its heads. Beyond this many, a server gets them only by asking.
 const MAX_DUE: usize = 4096;
@@ -184,7 +184,10 @@ impl Engine {
         for (server, waiting) in self.removals.waiting.clone() {
             if self.outbox.destinations().contains(&server) {
                 self.removals.waiting.remove(&server);
-            } else if end.0 - waiting.since.0 >= MAX_WAIT_IN_ROWS || !self.some_head_has(&server)? {
+            } else if end.0 - waiting.since.0 >= MAX_WAIT_IN_ROWS
+                && !self.is_fork_unmerged(&server, dropped_out.contains(&server))?
+                || !self.some_head_has(&server)?
+            {
                 self.conclude_removal(server, waiting)?;
             } else if dropped_out.contains(&server) {
                 self.write_removal(&server, waiting);
@@ -351,6 +354,26 @@ impl Engine {
             }
         }
         Ok(false)
+    }
+
+    /// Whether a branch is still shallower than the heads were when `server` dropped out. It may have joined
+    /// on the deeper one, and then counts the other only once that is merged, however long it takes to arrive.
+    fn is_fork_unmerged(
+        &mut self,
+        server: &ServerName,
+        has_just_dropped_out: bool,
+    ) -> Result<bool> {
+        if self.heads.states().min() == self.heads.states().max() {
+            return Ok(false);
+        }
+        let then = match has_just_dropped_out {
+            true => self.heads.indexes().collect(),
+            false => Removal::read(self.cache(), server)?.map(|it| it.heads).unwrap_or_default(),
+        };
+        let depth = |head| Ok(self.buffer.event(head)?.depth());
+        let then = then.into_iter().map(depth).collect::<Result<Vec<_>>>()?;
+        let now = self.heads.indexes().map(depth).collect::<Result<Vec<_>>>()?;
+        Ok(now.iter().min() < then.iter().max())
     }
 
     fn some_head_has(&mut self, server: &ServerName) -> Result<bool> {
