@@ -10,6 +10,7 @@ mod early_order;
 pub(super) mod faults;
 pub(super) mod filled_gaps;
 mod full_pool;
+mod hidden_rows;
 mod holes;
 pub(super) mod intake;
 pub(super) mod open_gaps;

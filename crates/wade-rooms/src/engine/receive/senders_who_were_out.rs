@@ -5,12 +5,11 @@
 //! came, and the one in force now. So it makes no difference by what steps we got from there to here.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashSet},
+    collections::{BTreeSet, HashSet},
     sync::Arc,
 };
 
 use ruma::events::StateEventType;
-use serde::{Deserialize, Serialize};
 use wade_graph::{AuthEvents, Entry, Event, EventIndex, Graph, Membership, Slot, State};
 use wade_store::rooms::LogIndex;
 
@@ -20,33 +19,8 @@ use crate::{
     engine::{Engine, display::Finding},
 };
 
-/// So many messages are kept in mind. They are looked at on the room's writer.
-const MAX_ROWS: usize = 2048;
 /// How far a line is followed.
 const REACH: usize = 32;
-
-/// The rows of each sender's messages, oldest first.
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct HiddenRows(BTreeMap<Slot, Vec<LogIndex>>);
-
-impl HiddenRows {
-    fn add(&mut self, message: &Event, row: LogIndex) {
-        self.0.entry(Slot::member(message.sender())).or_default().push(row);
-        if self.0.values().map(Vec::len).sum::<usize>() > MAX_ROWS
-            && let Some((oldest, sender)) = self.0.iter().map(|(&it, rows)| (rows[0], it)).min()
-        {
-            self.remove(sender, oldest);
-        }
-    }
-
-    fn remove(&mut self, sender: Slot, row: LogIndex) {
-        let rows = self.0.entry(sender).or_default();
-        rows.retain(|&it| it != row);
-        if rows.is_empty() {
-            self.0.remove(&sender);
-        }
-    }
-}
 
 impl Engine {
     /// The `event` in `row` has soft-failed against `state`.
@@ -58,15 +32,19 @@ impl Engine {
     ) -> Result<()> {
         let member = state.get(&self.buffer, Slot::member(event.sender()))?;
         if event.state_key().is_none() && !is_joined(member) {
-            self.soft_failures.while_out.get_or_insert_default().add(event, row);
+            self.soft_failures.while_out.add(
+                &self.buffer.cache,
+                Slot::member(event.sender()),
+                row,
+            )?;
         }
         Ok(())
     }
 
     /// For a new join rule, or the end of a resync: anything may have happened while we were out of the room.
     pub(crate) fn reconsider_all_who_were_out(&mut self) -> Result<()> {
-        let senders = self.soft_failures.while_out.iter().flat_map(|rows| rows.0.keys().copied());
-        Vec::from_iter(senders).into_iter().try_for_each(|it| self.reconsider_if_out(it, None))
+        let senders = self.soft_failures.while_out.senders();
+        senders.into_iter().try_for_each(|it| self.reconsider_if_out(it, None))
     }
 
     /// Under full state, the member event of `sender` has taken the place of `replaced`.
@@ -75,16 +53,20 @@ impl Engine {
         sender: Slot,
         replaced: Option<Entry>,
     ) -> Result<()> {
-        let rows = self.soft_failures.while_out.as_ref().and_then(|rows| rows.0.get(&sender));
-        let Some(rows) = rows.filter(|_| !is_joined(replaced)).cloned() else { return Ok(()) };
+        if is_joined(replaced) {
+            return Ok(());
+        }
+        let rows = self.soft_failures.while_out.of(&self.buffer.cache, sender)?;
+        let Some(&last) = rows.last() else { return Ok(()) };
         let current = self.current.state();
         let now = self.line_from(current.event(&self.buffer, sender)?)?;
         let has_one_lost = replaced.is_some_and(|it| !now.has(it.event));
         let last_exit = now.0.iter().find(|it| is_exit(it));
         let followers = match last_exit.filter(|it| !is_removal(it) && now.is_joined()) {
-            Some(leave) => self.rows_that_follow(leave)?,
+            Some(leave) => self.rows_that_follow(leave, last)?,
             None => BTreeSet::new(),
         };
+        let mut shown = BTreeSet::new();
         for index in rows {
             let Some((message, state)) = self.hidden_while_out(index)? else { continue };
             let cited = AuthEvents::load(&self.buffer, &message.auth)?;
@@ -105,10 +87,10 @@ impl Engine {
                 && (self.is_open_to(sender, &cited)? || self.precedes_senders_exit(&message, state)?)
             {
                 self.reconcile(&message, Finding::CurrentState { is_allowed: true })?;
-                self.soft_failures.while_out.get_or_insert_default().remove(sender, index);
+                shown.insert(index);
             }
         }
-        Ok(())
+        self.soft_failures.while_out.remove(&self.buffer.cache, sender, &shown)
     }
 
     /// Whether `user` is joined or invited, or could join unasked. In a restricted room that takes a
@@ -148,12 +130,12 @@ impl Engine {
         Ok(membership == Some(Membership::Leave) && !self.had_been_removed(user, state)?)
     }
 
-    /// The rows soon after `leave` whose events descend from it.
-    fn rows_that_follow(&mut self, leave: &Event) -> Result<BTreeSet<LogIndex>> {
+    /// The rows up to `last` whose events descend from `leave`.
+    fn rows_that_follow(&mut self, leave: &Event, last: LogIndex) -> Result<BTreeSet<LogIndex>> {
         let (mut rows, mut ids) = (BTreeSet::new(), HashSet::from([leave.id().to_owned()]));
         let first = self.buffer.meta(leave.index)?.log_index;
         let Some(first) = first.filter(|&it| it >= self.horizon.kept_from) else { return Ok(rows) };
-        for index in (first.0..).take(MAX_ROWS).map(LogIndex) {
+        for index in (first.0..=last.0).map(LogIndex) {
             let Some(row) = self.buffer.log_row(index)? else { break };
             let event = self.buffer.event(row.event)?;
             if event.prev_events().iter().any(|parent| ids.contains(parent)) {

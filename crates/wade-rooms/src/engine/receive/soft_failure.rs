@@ -19,7 +19,7 @@ use wade_store::{
     rooms::{AuthResult, Display, LogIndex, LogRow},
 };
 
-use super::{authorize::AuthMode, senders_who_were_out::HiddenRows};
+use super::{authorize::AuthMode, hidden_rows::HiddenRows};
 use crate::{
     Result,
     ancestry::{Descent, plausibly_descends},
@@ -38,14 +38,14 @@ const MAX_APPLIED: usize = 32;
 pub(crate) struct SoftFailures {
     /// The row of the last event that soft-failed.
     pub(super) last_row: Saved<LogIndex>,
-    pub(super) while_out: Saved<Option<HiddenRows>>,
+    pub(super) while_out: HiddenRows,
 }
 
 impl SoftFailures {
     pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
         Ok(Self {
             last_row: Saved::load(cache, "soft failures")?,
-            while_out: Saved::load(cache, "hidden while out")?,
+            while_out: HiddenRows::load(cache)?,
         })
     }
 }
