@@ -11,10 +11,7 @@ use wade_graph::{Event, Graph, HistoryVisibility, Membership, Prefix, RoomState,
 use wade_store::rooms::{Display, LogIndex};
 
 use super::{StateIds, visibility::MAX_PROFILE_CHANGES};
-use crate::{
-    MAX_MODERATORS, Result, View,
-    engine::{LONGEST_FORK, shows_no_stay},
-};
+use crate::{MAX_MODERATORS, Result, View, engine::shows_no_stay};
 
 /// So many event IDs take about as many bytes as a page of history.
 const CHEAP_LISTS: usize = 2000;
@@ -46,10 +43,9 @@ impl View {
         Ok(if is_cheap || self.was_attended(participation, page)? { starts } else { Vec::new() })
     }
 
-    /// Whether one of our users may have been joined at some event of a `page` from before `participation`.
+    /// Whether one of our users may have been joined or invited at some event of a `page` from before `participation`.
     pub fn was_attended(&self, participation: u32, page: &[OwnedEventId]) -> Result<bool> {
-        // An invite alone is no stay, and a peer's own check then suffices (ruling 16, who reads).
-        let stays = self.stays_before(participation, &[Membership::Join])?;
+        let stays = self.stays_before(participation, &[Membership::Join, Membership::Invite])?;
         for id in page.iter().take_while(|_| !stays.is_empty()) {
             if let Some(event) = self.find(id)?
                 && stays.iter().any(|stay| stay.contains(&event.depth()))
@@ -163,19 +159,15 @@ impl View {
         Ok(stays)
     }
 
-    /// From a user's first member event to well beyond their `last`, if they are out by that.
+    /// From a user's first member event onwards. Their `last` ends nothing, as a branch beside it may be of any length.
     fn stay_until(&self, last: Arc<Event>, memberships: &[Membership]) -> Result<Range<u64>> {
-        let end = match last.membership() {
-            Some(Membership::Join | Membership::Invite) => u64::MAX,
-            _ => last.depth_after(LONGEST_FORK),
-        };
         let line = self.member_line(last, MAX_PROFILE_CHANGES)?;
         let first = line.last().filter(|_| line.len() < MAX_PROFILE_CHANGES);
         let mut held = line.iter().filter_map(|it| it.membership());
         if first.is_some() && !held.any(|it| memberships.contains(&it)) {
             return Ok(0..0);
         }
-        Ok(first.map_or(0, |it| it.depth())..end)
+        Ok(first.map_or(0, |it| it.depth())..u64::MAX)
     }
 
     pub(super) fn state_at_start_of(&self, participation: u32) -> Result<Option<RoomState>> {

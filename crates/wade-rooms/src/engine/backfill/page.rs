@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ruma::OwnedEventId;
-use wade_graph::{Event, Graph, PartialState, RoomState};
+use wade_graph::{Body, Event, Graph, PartialState, RoomState};
 
 use super::{
     authorize::{BackfillAuth, BackfillVerdict},
@@ -56,13 +56,26 @@ impl Engine {
         let varies_below = match self.visibility_varies_below(&mut auth, &events)? {
             _ if self.has_a_strict_setting(&history.states)? => u64::MAX,
             0 => 0,
-            depth if history.giver == Giver::Feed || self.had_no_earlier_stay(participation)? => {
+            depth
+                if self.is_given_only_what_is_shared(participation, history.giver)?
+                    && self.are_messages_whole(&events)? =>
+            {
                 depth
             }
             _ => u64::MAX,
         };
         let disputed = self.find_disputed(&auth, history, &events)?;
         Ok(Page { history, auth, events, with_ancestors, varies_below, disputed })
+    }
+
+    /// One that has come without its content may have been withheld.
+    fn are_messages_whole(&mut self, events: &[Arc<Event>]) -> Result<bool> {
+        for message in events.iter().filter(|it| it.state_key().is_none() && !is_dummy(it)) {
+            if self.buffer.find_copy(message.id())?.is_none_or(|(_, body)| body != Body::Intact) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn find_disputed(

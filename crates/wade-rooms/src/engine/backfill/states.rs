@@ -22,7 +22,7 @@ use wade_store::rooms::EventMeta;
 
 use super::{
     authorize::{BackfillAuth, BackfillVerdict},
-    history::Stop,
+    history::{Giver, Stop},
 };
 use crate::{
     Result,
@@ -35,7 +35,8 @@ use crate::{
 pub(crate) const MOST_DERIVED: usize = 2000;
 /// `/createRoom` has set the history visibility by this depth, before anybody else can join.
 const CREATION_DEPTH: u64 = 7;
-/// An event that is this many generations deeper than a change of visibility is taken to follow it.
+/// Within this many generations of a change of visibility we ask for states, even where the giver of a page
+/// would have withheld what is not shared.
 pub(crate) const LONGEST_FORK: u64 = 2000;
 
 /// A server with more invites, knocks and bans than this is taken to have had a member too.
@@ -230,11 +231,19 @@ impl Engine {
         Ok(below)
     }
 
-    /// Whether full state shows that none of our users was joined before `participation`. A peer then gives us
-    /// whole only what was shared.
-    pub(crate) fn had_no_earlier_stay(&mut self, participation: u32) -> Result<bool> {
+    /// Whether none of our users was joined or invited before `participation`, so that a peer gives us whole
+    /// only what was shared. It takes full state to tell, but a resident with a feed has named all our members.
+    pub(super) fn is_given_only_what_is_shared(
+        &mut self,
+        participation: u32,
+        giver: Giver,
+    ) -> Result<bool> {
         let at_join = self.state_at_start_of(participation)?;
-        Ok(participation == 1 && shows_no_stay(&self.buffer, at_join, &self.identity.server_name)?)
+        let Some(state) = at_join.filter(|it| giver == Giver::Feed || !it.is_partial()) else {
+            return Ok(false);
+        };
+        let (us, entitling) = (&self.identity.server_name, [Membership::Join, Membership::Invite]);
+        Ok(participation == 1 && has_never_had(&self.buffer, state.known(), us, &entitling)?)
     }
 
     /// Whether history is closed to later members in one of the states that a peer has `supplied`.
@@ -268,12 +277,23 @@ pub(crate) fn shows_no_stay<G: Graph>(
     server: &ServerName,
 ) -> Result<bool, G::Error> {
     let Some(state) = state.and_then(RoomState::full) else { return Ok(false) };
+    has_never_had(graph, state.state(), server, &[Membership::Join])
+}
+
+fn has_never_had<G: Graph>(
+    graph: &G,
+    state: State,
+    server: &ServerName,
+    memberships: &[Membership],
+) -> Result<bool, G::Error> {
     let mut allowance = 0..MOST_MEMBER_EVENTS;
-    for entry in state.state().entries(graph, Prefix::server(server)) {
+    for entry in state.entries(graph, Prefix::server(server)) {
         let Entry { slot, event, .. } = entry?;
         let mut next = Some(graph.event(event)?);
         while let Some(member) = next {
-            if member.membership() == Some(Membership::Join) || allowance.next().is_none() {
+            if member.membership().is_some_and(|it| memberships.contains(&it))
+                || allowance.next().is_none()
+            {
                 return Ok(false);
             }
             next = AuthEvents::load(graph, &member.auth)?.in_slot(slot).cloned();
