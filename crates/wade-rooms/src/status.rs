@@ -120,6 +120,8 @@ pub struct Status {
     pub is_steady: bool,
     /// Some event counts that cites an old one, which may yet prove forged.
     pub(crate) checks_auth_events: bool,
+    /// A change of state since our join is held up until an earlier state has been told or resolved.
+    pub(crate) has_changes_waiting: bool,
     pub state_epoch: StateEpoch,
 
     pub us: OwnedServerName,
@@ -156,7 +158,10 @@ impl Status {
     /// Whether the state is full, and yet may differ from that of a server with the same events.
     pub fn is_interim(&self) -> bool {
         !self.state.is_partial()
-            && (self.is_crowded() || !self.is_steady || self.checks_auth_events)
+            && (self.is_crowded()
+                || !self.is_steady
+                || self.checks_auth_events
+                || self.has_changes_waiting)
     }
 
     /// Loose ends wait for the resync, which brings most of what their events cite.

@@ -401,6 +401,10 @@ impl Engine {
             resync: self.join.resync().cloned(),
             downloaded_members: self.join.gathered(),
             is_steady: !self.reauth.is_under_way() && !self.current.is_interim(),
+            has_changes_waiting: self
+                .pending
+                .changes_awaiting_a_state()
+                .any(|it| !self.is_boundary_event(it)),
             checks_auth_events: self.checks_auth_events(),
             state_epoch: self.merges.epoch,
             reference_state: self.join.last_supplied().unwrap_or(self.current.state()),

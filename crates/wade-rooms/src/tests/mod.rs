@@ -48,6 +48,7 @@ mod late_boundary_events;
 mod latecomers;
 mod later_servers;
 mod long_gaps;
+mod long_partitions;
 mod losers;
 mod lost_settings;
 mod merged_pasts;

@@ -138,6 +138,12 @@ impl Pending {
         self.events.len()
     }
 
+    /// The state events that lack no ancestor, and wait for the state before one.
+    pub(crate) fn changes_awaiting_a_state(&self) -> impl Iterator<Item = &Verified> {
+        let waiting = self.events.values().filter(|it| it.is_waiting_for_state);
+        waiting.map(|it| &*it.event).filter(|it| it.state_key().is_some())
+    }
+
     /// Charges `id` to the overdraft.
     pub(super) fn overdraw(&mut self, id: &EventId) {
         if let Some(waiting) = self.events.get_mut(id) {
