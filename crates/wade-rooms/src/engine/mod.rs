@@ -89,7 +89,7 @@ pub(crate) use self::{
     backfill::{
         excerpts::{Excerpted, excerpted_field},
         history::gap_field,
-        states::{LONGEST_FORK, may_be_secret_below, shows_no_stay},
+        states::{may_be_secret_below, shows_no_stay},
         unsettled::{Unsettled, unsettled_field},
     },
     buffer::{Demand, stored_counts},

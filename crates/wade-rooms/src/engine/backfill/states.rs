@@ -37,7 +37,7 @@ pub(crate) const MOST_DERIVED: usize = 2000;
 const CREATION_DEPTH: u64 = 7;
 /// Within this many generations of a change of visibility we ask for states, even where the giver of a page
 /// would have withheld what is not shared.
-pub(crate) const LONGEST_FORK: u64 = 2000;
+const LONGEST_FORK: u64 = 2000;
 
 /// A server with more invites, knocks and bans than this is taken to have had a member too.
 const MOST_MEMBER_EVENTS: usize = 256;
