@@ -122,6 +122,8 @@ pub struct Status {
     pub is_steady: bool,
     /// Some event counts that cites an old one, which may yet prove forged.
     pub(crate) checks_auth_events: bool,
+    /// A change of state since our join is held up until an earlier state has been told or resolved.
+    pub(crate) has_changes_waiting: bool,
     pub state_epoch: StateEpoch,
 
     pub us: OwnedServerName,
@@ -167,6 +169,7 @@ impl Status {
     /// Whether the servers in reach are yet to be asked for some [stripped](Self::stripped) event.
     pub fn awaits_content(&self) -> bool {
         self.stripped.values().any(|search| *search == ContentSearch::Due)
+                || self.has_changes_waiting)
     }
 
     /// Loose ends wait for the resync, which brings most of what their events cite.

@@ -90,7 +90,7 @@ pub(crate) use self::{
     backfill::{
         excerpts::{Excerpted, excerpted_field},
         history::gap_field,
-        states::{LONGEST_FORK, may_be_secret_below, shows_no_stay},
+        states::{may_be_secret_below, shows_no_stay},
         unsettled::{Unsettled, unsettled_field},
     },
     buffer::{Demand, stored_counts},
@@ -409,6 +409,10 @@ impl Engine {
             resync: self.join.resync().cloned(),
             downloaded_members: self.join.gathered(),
             is_steady: !self.reauth.is_under_way() && !self.current.is_interim(),
+            has_changes_waiting: self
+                .pending
+                .changes_awaiting_a_state()
+                .any(|it| !self.is_boundary_event(it)),
             checks_auth_events: self.checks_auth_events(),
             state_epoch: self.merges.epoch,
             reference_state: self.join.last_supplied().unwrap_or(self.current.state()),
