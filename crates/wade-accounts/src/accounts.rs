@@ -55,7 +55,7 @@ impl Accounts {
         }
     }
 
-    /// The accounts that are made from now on, in whichever way, but for those with a bridge's names.
+    /// The accounts that are made from now on, in whichever way, but for those that a bridge makes.
     pub fn newcomers(&self) -> broadcast::Receiver<OwnedUserId> {
         self.newcomers.subscribe()
     }
@@ -71,9 +71,7 @@ impl Accounts {
                     let message = "A username is short, and has only a-z, 0-9 and = _ - . / +";
                     MatrixError::bad_request(ErrorCode::InvalidUsername, message)
                 })?;
-        if user_id.localpart() == NOTICES_LOCALPART {
-            return Err(MatrixError::bad_request(ErrorCode::Exclusive, "That name is reserved"));
-        }
+        check_not_reserved(&user_id)?;
         self.appservices.check_may_register(None, &user_id)?;
         let id = user_id.clone();
         let namesakes = self.store.read(move |store| store.namesakes(&id)).await?;
@@ -111,7 +109,7 @@ impl Accounts {
     ) -> Result<()> {
         let account = Account { password_hash: None, is_admin: false, is_deactivated: false };
         link.add_account(user_id, account, displayname.as_deref().unwrap_or(user_id.localpart()));
-        self.commit_new_account(link, user_id, Role::User).await
+        self.commit_newcomer(link, user_id, Role::User).await
     }
 
     pub async fn is_admin_token_spent(&self, token: &str) -> Result<bool> {
@@ -133,7 +131,22 @@ impl Accounts {
         let account =
             Account { password_hash, is_admin: role == Role::Admin, is_deactivated: false };
         batch.add_account(user_id, account, user_id.localpart());
-        self.commit_new_account(batch, user_id, role).await
+        self.commit_newcomer(batch, user_id, role).await
+    }
+
+    /// An account that an application service registers. It is no newcomer.
+    pub async fn create_for_appservice(&self, user_id: &UserId) -> Result<()> {
+        check_not_reserved(user_id)?;
+        let account = Account { password_hash: None, is_admin: false, is_deactivated: false };
+        let mut batch = Batch::default();
+        batch.add_account(user_id, account, user_id.localpart());
+        self.commit_new_account(batch, user_id, Role::User).await
+    }
+
+    async fn commit_newcomer(&self, batch: Batch, user: &UserId, role: Role) -> Result<()> {
+        self.commit_new_account(batch, user, role).await?;
+        self.newcomers.send(user.to_owned()).ok();
+        Ok(())
     }
 
     async fn commit_new_account(&self, mut batch: Batch, user: &UserId, role: Role) -> Result<()> {
@@ -141,9 +154,6 @@ impl Accounts {
         match self.store.commit(batch).await {
             Ok(_) => {
                 tracing::info!(%user, ?role, "registered");
-                if !self.appservices.have_user(user) {
-                    self.newcomers.send(user.to_owned()).ok();
-                }
                 Ok(())
             }
             Err(wade_store::Error::Conflict) => Err(user_in_use()),
@@ -280,6 +290,13 @@ pub(crate) fn refuse_if_locked(is_locked: bool) -> Result<()> {
             "Your account is locked",
         );
         return Err(refusal.with_field("soft_logout", true));
+    }
+    Ok(())
+}
+
+fn check_not_reserved(user_id: &UserId) -> Result<()> {
+    if user_id.localpart() == NOTICES_LOCALPART {
+        return Err(MatrixError::bad_request(ErrorCode::Exclusive, "That name is reserved"));
     }
     Ok(())
 }

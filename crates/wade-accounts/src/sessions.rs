@@ -52,6 +52,7 @@ pub struct Authenticated {
     pub is_exempt: bool,
     is_locked: bool,
     token: TokenHash,
+    login: Option<TokenHash>,
 }
 
 impl Authenticated {
@@ -136,8 +137,16 @@ impl Sessions {
                 recording.await.ok();
             }
         }
-        let Device { user_id, device_id, is_suspended, is_exempt, is_locked, .. } = device;
-        Ok(Authenticated { user_id, device_id, is_suspended, is_exempt, is_locked, token: hash })
+        let Device { user_id, device_id, is_suspended, is_exempt, is_locked, login, .. } = device;
+        Ok(Authenticated {
+            user_id,
+            device_id,
+            is_suspended,
+            is_exempt,
+            is_locked,
+            token: hash,
+            login,
+        })
     }
 
     /// `session` as it is now, unless its device has been logged out. Its token may have been
@@ -146,7 +155,12 @@ impl Sessions {
         let device = match self.find(session.token).await? {
             None => {
                 let mut devices = self.devices(&session.user_id).await?.into_iter();
-                devices.find(|device| device.device_id == session.device_id)
+                let device = devices.find(|device| device.device_id == session.device_id);
+                // A new login has ended the session, but the device keeps its keys.
+                if device.as_ref().is_some_and(|device| device.login != session.login) {
+                    return Err(unknown_token(true));
+                }
+                device
             }
             found => found,
         };
@@ -183,6 +197,8 @@ impl Sessions {
         let used = hash(refresh_token);
         let owner = self.store.read(move |store| store.owner_of_refresh_token(used)).await?;
         let Some((user, family)) = owner else { return Err(self.refusal(refresh_token).await?) };
+        let owner = user.clone();
+        refuse_if_locked(self.store.read(move |store| store.is_locked(&owner)).await?)?;
         let (tokens, mut batch) =
             (Tokens::new(family, Some(self.token_lifetime)), Batch::default());
         batch.refresh_tokens(used, tokens.hashes());

@@ -159,10 +159,6 @@ impl Appservices {
         Ok(())
     }
 
-    pub fn have_user(&self, user: &UserId) -> bool {
-        self.all.iter().any(|it| it.has_user(user))
-    }
-
     fn admit_query(&self, payer: &Payer) -> Result<()> {
         match payer {
             Payer::User(_) => Ok(()),

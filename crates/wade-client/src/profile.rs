@@ -82,8 +82,8 @@ impl Profiles {
         Ok(self.store.commit(batch).await.map(drop)?)
     }
 
-    pub async fn change(&self, user_id: &UserId, change: ProfileChange) -> Result<()> {
-        let too_long = match &change {
+    pub fn check(change: &ProfileChange) -> Result<()> {
+        let too_long = match change {
             ProfileChange::Displayname(name) => {
                 name.as_ref().is_some_and(|name| name.chars().count() > MAX_DISPLAYNAME_CHARS)
             }
@@ -94,6 +94,11 @@ impl Profiles {
         if too_long {
             return Err(MatrixError::invalid_param("That is too long for a profile"));
         }
+        Ok(())
+    }
+
+    pub async fn change(&self, user_id: &UserId, change: ProfileChange) -> Result<()> {
+        Self::check(&change)?;
         let mut batch = Batch::default();
         batch.change_profile(user_id, change);
         self.store.commit(batch).await?;

@@ -185,6 +185,8 @@ impl Services {
         let validations = settings.mailer.clone().map(|mailer| {
             Validations::new(mailer, us.clone(), settings.url_of(email_pages::CONFIRM_PATH))
         });
+        let notices =
+            Notices::new(settings.clone(), store.clone(), rooms.clone(), account_data.clone());
         let registration_tokens = RegistrationTokens::new(store.clone(), accounts.clone());
         Self {
             scheduler: Scheduler::start(
@@ -192,6 +194,7 @@ impl Services {
                 rooms.clone(),
                 accounts.clone(),
                 limiters.clone(),
+                notices.clone(),
                 state_wait,
             ),
             email_links: EmailLinks {
@@ -229,12 +232,7 @@ impl Services {
             openid_tokens,
             successors: Successors::new(rooms.clone(), account_data.clone()),
             user_directory: UserDirectory::new(rooms.clone()),
-            notices: Notices::new(
-                settings.clone(),
-                store.clone(),
-                rooms.clone(),
-                account_data.clone(),
-            ),
+            notices,
             push_rules: PushRules::new(account_data.clone()),
             account_data,
             reauthentication: Reauthentication::new(

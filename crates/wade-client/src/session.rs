@@ -81,6 +81,38 @@ impl Session {
         }
     }
 
+    /// Fails if the session has ended since it was authenticated, or may no longer make changes.
+    pub(crate) async fn confirm_good_standing(
+        &self,
+        sessions: &Sessions,
+        accounts: &Accounts,
+    ) -> Result<()> {
+        let is_suspended = self.confirm(sessions, accounts, false).await?;
+        if is_suspended { Err(suspension::refusal()) } else { Ok(()) }
+    }
+
+    /// Fails if the session has ended or is locked. Returns whether its user is suspended now.
+    async fn confirm(
+        &self,
+        sessions: &Sessions,
+        accounts: &Accounts,
+        is_logout: bool,
+    ) -> Result<bool> {
+        match &*self.proof {
+            Proof::AccessToken(proof) => {
+                let proof = sessions.confirm(proof.clone()).await?;
+                if !is_logout {
+                    proof.require_unlocked()?;
+                }
+                Ok(proof.is_suspended)
+            }
+            Proof::Appservice { .. } => {
+                accounts.require_unlocked(&self.user_id).await?;
+                accounts.is_suspended(&self.user_id).await
+            }
+        }
+    }
+
     fn of_token(proof: Authenticated, servers: Arc<ServerAcl>) -> Self {
         let Authenticated { user_id, device_id, is_suspended, .. } = proof.clone();
         Self { user_id, device_id, is_suspended, servers, proof: Proof::AccessToken(proof).into() }
@@ -166,16 +198,7 @@ where
         let is_logout = is_logout(request);
         async move {
             has_space?;
-            let is_suspended = match &*session.proof {
-                Proof::AccessToken(proof) => {
-                    let proof = sessions.confirm(proof.clone()).await?;
-                    if !is_logout {
-                        proof.require_unlocked()?;
-                    }
-                    proof.is_suspended
-                }
-                Proof::Appservice { .. } => accounts.is_suspended(&session.user_id).await?,
-            };
+            let is_suspended = session.confirm(&sessions, &accounts, is_logout).await?;
             if is_suspended && needs_good_standing { Err(suspension::refusal()) } else { Ok(()) }
         }
     }

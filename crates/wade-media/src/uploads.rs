@@ -92,10 +92,17 @@ impl Uploads {
         }
     }
 
-    /// Returns once the file and its record are on the disk.
-    pub async fn add(&self, user: &UserId, labels: Labels, body: UnreadBody) -> Result<MediaUri> {
+    /// Returns once the file and its record are on the disk. `check_user` is awaited after the
+    /// transfer, which could otherwise outlast a logout or a suspension.
+    pub async fn add(
+        &self,
+        user: &UserId,
+        labels: Labels,
+        body: UnreadBody,
+        check_user: impl Future<Output = Result<()>>,
+    ) -> Result<MediaUri> {
         let uri = MediaUri::random(self.server_name.clone());
-        self.save(&uri, user, labels, body, || async { Ok(()) }).await?;
+        self.save(&uri, user, labels, body, check_user, || async { Ok(()) }).await?;
         Ok(uri)
     }
 
@@ -122,8 +129,10 @@ impl Uploads {
         user: &UserId,
         labels: Labels,
         body: UnreadBody,
+        check_user: impl Future<Output = Result<()>>,
     ) -> Result<()> {
-        self.save(uri, user, labels, body, || self.check_reservation(uri, user)).await?;
+        self.save(uri, user, labels, body, check_user, || self.check_reservation(uri, user))
+            .await?;
         self.completed.send_replace(());
         Ok(())
     }
@@ -155,6 +164,7 @@ impl Uploads {
         user: &UserId,
         labels: Labels,
         body: UnreadBody,
+        check_user: impl Future<Output = Result<()>>,
         check_uri: impl Fn() -> F,
     ) -> Result<()> {
         let _transfer = self.transfers.take(user.to_owned()).await;
@@ -171,6 +181,7 @@ impl Uploads {
             None => None,
         };
         check_uri().await?;
+        check_user.await?;
         self.check_quota(user, draft.size, 0).await?;
         let mut batch = Batch::default();
         batch.add_media(&self.folder.keep(draft, uri.original()).await?, Some(user));

@@ -1,6 +1,6 @@
 //! Events that our users have asked us to send later. Times are in milliseconds.
 
-use ruma::{OwnedRoomId, OwnedUserId, UserId};
+use ruma::{DeviceId, OwnedRoomId, OwnedUserId, UserId};
 use serde_json::value::RawValue;
 
 use crate::{Batch, Result, Store, value::params};
@@ -19,6 +19,17 @@ pub struct DelayedEvent {
     pub since: u64,
     /// `None` while it is scheduled.
     pub outcome: Option<Box<RawValue>>,
+}
+
+/// What decides when a scheduled event has its turn.
+#[derive(Clone, Debug)]
+pub struct Scheduled {
+    pub id: String,
+    pub due: u64,
+    pub sender: OwnedUserId,
+    pub room_id: OwnedRoomId,
+    pub kind: String,
+    pub state_key: Option<String>,
 }
 
 impl Store {
@@ -57,17 +68,25 @@ impl Store {
         self.rows(sql, params![user])
     }
 
-    /// The same for everybody's.
-    pub fn scheduled_soonest(&self, limit: u64) -> Result<Vec<(String, u64)>> {
-        let sql =
-            "SELECT delay_id, due FROM delayed_events WHERE outcome IS NULL ORDER BY due LIMIT ?1";
-        self.rows(sql, params![limit])
+    /// Everybody's scheduled events, the soonest first.
+    pub fn scheduled_soonest(&self, limit: u64) -> Result<Vec<Scheduled>> {
+        let sql = "SELECT delay_id, due, user_id, room_id, type, state_key FROM delayed_events
+                   WHERE outcome IS NULL ORDER BY due, since LIMIT ?1";
+        let scheduled = |(id, due, sender, room_id, kind, state_key)| Scheduled {
+            id,
+            due,
+            sender,
+            room_id,
+            kind,
+            state_key,
+        };
+        Ok(self.rows(sql, params![limit])?.into_iter().map(scheduled).collect())
     }
 }
 
 impl Batch {
     /// Does nothing if there is one with its ID.
-    pub fn schedule_event(&mut self, event: DelayedEvent) {
+    pub fn schedule_event(&mut self, event: DelayedEvent, device: &DeviceId) {
         let DelayedEvent {
             id,
             sender,
@@ -81,7 +100,7 @@ impl Batch {
             ..
         } = event;
         self.push(
-            "INSERT INTO delayed_events VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, NULL, ?10)
+            "INSERT INTO delayed_events VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, NULL, ?10, ?11)
              ON CONFLICT DO NOTHING",
             params![
                 id,
@@ -93,7 +112,8 @@ impl Batch {
                 delay,
                 since,
                 since + delay,
-                sticky_for
+                sticky_for,
+                device
             ],
         );
     }
@@ -119,6 +139,10 @@ impl Batch {
                         ORDER BY due DESC LIMIT 1 OFFSET ?2)",
             params![&*event.sender, kept],
         );
+    }
+
+    pub fn empty_delayed_event(&mut self, id: &str) {
+        self.push("UPDATE delayed_events SET content = '{}' WHERE delay_id = ?1", params![id]);
     }
 
     pub fn drop_events_scheduled_by(&mut self, user: &UserId) {

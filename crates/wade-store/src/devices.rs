@@ -36,6 +36,8 @@ pub struct Device {
     pub is_suspended: bool,
     pub is_locked: bool,
     pub is_exempt: bool,
+    /// Changes with each login as this device, and not with a refresh.
+    pub login: Option<TokenHash>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -57,6 +59,7 @@ type Columns = (
     bool,
     bool,
     bool,
+    Option<TokenHash>,
 );
 
 fn device(columns: Columns) -> Device {
@@ -71,6 +74,7 @@ fn device(columns: Columns) -> Device {
         is_suspended,
         is_locked,
         is_exempt,
+        login,
     ) = columns;
     Device {
         user_id,
@@ -83,6 +87,7 @@ fn device(columns: Columns) -> Device {
         is_suspended,
         is_locked,
         is_exempt,
+        login,
     }
 }
 
@@ -90,7 +95,7 @@ impl Store {
     /// Those that were seen most recently come first.
     pub fn devices(&self, user: &UserId) -> Result<Vec<Device>> {
         let sql = "SELECT user_id, device_id, display_name, last_seen, last_address, token_expiry,
-                   previous_refresh_hash, is_suspended, is_locked, is_exempt
+                   previous_refresh_hash, is_suspended, is_locked, is_exempt, login
                    FROM devices JOIN accounts USING (user_id)
                    WHERE user_id = ?1 ORDER BY last_seen DESC";
         Ok(self.rows(sql, params![user])?.into_iter().map(device).collect())
@@ -109,7 +114,7 @@ impl Store {
 
     pub fn device_with_token(&self, token: TokenHash) -> Result<Option<Device>> {
         let sql = "SELECT user_id, device_id, display_name, last_seen, last_address, token_expiry,
-                   previous_refresh_hash, is_suspended, is_locked, is_exempt
+                   previous_refresh_hash, is_suspended, is_locked, is_exempt, login
                    FROM devices JOIN accounts USING (user_id)
                    WHERE token_hash = ?1";
         Ok(self.row(sql, params![token])?.map(device))
@@ -171,10 +176,10 @@ impl Batch {
             params![user, device, tokens.family],
         );
         self.push(
-            "INSERT INTO devices VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, NULL, ?9)
+            "INSERT INTO devices VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, NULL, ?9, ?4)
              ON CONFLICT (user_id, device_id) DO UPDATE SET token_hash = excluded.token_hash,
                 last_seen = excluded.last_seen, last_address = excluded.last_address,
-                token_expiry = excluded.token_expiry, family = excluded.family,
+                token_expiry = excluded.token_expiry, family = excluded.family, login = excluded.login,
                 refresh_hash = excluded.refresh_hash, previous_refresh_hash = NULL",
             params![
                 user,
@@ -222,6 +227,8 @@ impl Batch {
         for sql in [
             "DELETE FROM devices WHERE user_id = ?1 AND device_id = ?2",
             "DELETE FROM retired_tokens WHERE user_id = ?1 AND device_id = ?2",
+            "DELETE FROM delayed_events
+             WHERE user_id = ?1 AND (device_id = ?2 OR device_id IS NULL) AND outcome IS NULL",
             "DELETE FROM device_keys WHERE user_id = ?1 AND device_id = ?2",
             "DELETE FROM one_time_keys WHERE user_id = ?1 AND device_id = ?2",
             "DELETE FROM claimed_keys WHERE user_id = ?1 AND device_id = ?2",

@@ -7,8 +7,12 @@ use std::{
 
 use serde::Deserialize;
 use tracing_subscriber::{
+    field::RecordFields,
     filter::{LevelFilter, Targets},
-    fmt,
+    fmt::{
+        self, FormatFields,
+        format::{DefaultFields, Writer},
+    },
     prelude::*,
 };
 
@@ -56,10 +60,28 @@ impl TryFrom<String> for Levels {
     }
 }
 
+/// Escapes control characters, so that no ID or reason can begin a line or command a terminal.
+struct EscapedFields;
+
+impl<'w> FormatFields<'w> for EscapedFields {
+    fn format_fields<R: RecordFields>(&self, mut line: Writer<'w>, fields: R) -> std::fmt::Result {
+        let mut text = String::new();
+        DefaultFields::new().format_fields(Writer::new(&mut text), fields)?;
+        text.chars().try_for_each(|it| {
+            match it.is_control() || matches!(it, '\u{2028}' | '\u{2029}') {
+                true => write!(line, "{}", it.escape_default()),
+                false => line.write_char(it),
+            }
+        })
+    }
+}
+
 pub(crate) fn start(Levels(levels): Levels, format: Format) {
     let lines = fmt::layer().with_writer(io::stderr);
     let lines = match format {
-        Format::Text => lines.with_ansi(io::stderr().is_terminal()).boxed(),
+        Format::Text => {
+            lines.with_ansi(io::stderr().is_terminal()).fmt_fields(EscapedFields).boxed()
+        }
         Format::Json => lines.json().flatten_event(true).boxed(),
     };
     let discretion = Targets::new()

@@ -60,6 +60,11 @@ pub(crate) async fn put(
         return Err(MatrixError::invalid_param("This server has no types of user"));
     }
     let emails = changes.emails()?;
+    let unless_empty = |text: String| Some(text).filter(|text| !text.is_empty());
+    let name = changes.displayname.map(|name| ProfileChange::Displayname(unless_empty(name)));
+    let avatar =
+        changes.avatar_url.map(|url| ProfileChange::AvatarUrl(unless_empty(url).map(Into::into)));
+    name.iter().chain(&avatar).try_for_each(Profiles::check)?;
     let account = find(&store, &request).await?;
     let was_locked = account.as_ref().is_some_and(|it| it.is_locked);
     match account {
@@ -71,31 +76,34 @@ pub(crate) async fn put(
         Some(_) if changes.deactivated == Some(false) => closing.undo(&user).await?,
         Some(_) => return Err(deactivated()),
     }
-    if let Some(emails) = emails {
-        let is_kept = |address: &str| emails.iter().any(|it| it.as_str() == address);
-        Emails(store.clone()).change(&user, is_kept, &emails).await?;
+    let outcome: Result<()> = async {
+        if let Some(emails) = emails {
+            let is_kept = |address: &str| emails.iter().any(|it| it.as_str() == address);
+            Emails(store.clone()).change(&user, is_kept, &emails).await?;
+        }
+        if let Some(password) = changes.password {
+            set_password(&accounts, &sessions, &user, password, changes.logout_devices).await?;
+        }
+        if let Some(is_admin) = changes.admin {
+            accounts.set_role(&user, if is_admin { Role::Admin } else { Role::User }).await?;
+        }
+        for change in name.into_iter().chain(avatar) {
+            profiles.change(&user, change).await?;
+            memberships.announce_profile(&user).await?;
+        }
+        if changes.deactivated == Some(true) {
+            closing.by_an_admin(&user, false).await?;
+        }
+        if let Some(is_locked) = changes.locked.filter(|&it| it != was_locked) {
+            Restriction::Lock.set(&sessions, &admin, &user, is_locked).await?;
+        }
+        Ok(())
     }
-    if let Some(password) = changes.password {
-        set_password(&accounts, &sessions, &user, password, changes.logout_devices).await?;
-    }
-    if let Some(is_admin) = changes.admin {
-        accounts.set_role(&user, if is_admin { Role::Admin } else { Role::User }).await?;
-    }
-    let unless_empty = |text: String| Some(text).filter(|text| !text.is_empty());
-    let name = changes.displayname.map(|name| ProfileChange::Displayname(unless_empty(name)));
-    let avatar =
-        changes.avatar_url.map(|url| ProfileChange::AvatarUrl(unless_empty(url).map(Into::into)));
-    for change in name.into_iter().chain(avatar) {
-        profiles.change(&user, change).await?;
-        memberships.announce_profile(&user).await?;
-    }
-    if changes.deactivated == Some(true) {
-        closing.by_an_admin(&user, false).await?;
-    }
-    if let Some(is_locked) = changes.locked.filter(|&it| it != was_locked) {
-        Restriction::Lock.set(&sessions, &admin, &user, is_locked).await?;
-    }
-    admin.did(format_args!("has created or changed the account {user}"));
+    .await;
+    // The steps before one that fails have been committed.
+    let extent = if outcome.is_ok() { "" } else { ", at most in part" };
+    admin.did(format_args!("has created or changed the account {user}{extent}"));
+    outcome?;
     describe_alone(store, &request).await
 }
 

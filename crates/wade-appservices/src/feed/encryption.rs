@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ruma::RoomId;
 use serde_json::value::RawValue;
 use wade_encryption::OneTimeKeys;
+use wade_graph::ServerAcl;
 use wade_store::{
     Error, Result, Store,
     change_index::{Kind, Kinds},
@@ -25,6 +26,7 @@ const BYTES_PER_STEP: usize = 8 << 20;
 /// to end earlier.
 pub(super) fn add_messages(
     (store, appservice): (&Store, &Appservice),
+    servers: &ServerAcl,
     changes: &mut Changes,
     step: &mut Step,
 ) -> Result<()> {
@@ -54,6 +56,7 @@ pub(super) fn add_messages(
     for (user, device) in devices.into_iter().filter(|&(user, _)| never_syncs(user)) {
         step.handed_over.push((user.clone(), device.clone(), *until));
     }
+    found.retain(|(.., message)| !servers.denies_sender_of(&message.json));
     for (user, device, message) in found {
         let mut event: BTreeMap<String, Box<RawValue>> =
             serde_json::from_str(&message.json).map_err(Error::damaged)?;

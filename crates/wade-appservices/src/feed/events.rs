@@ -9,7 +9,7 @@ use std::{
 use ruma::{api::Direction, serde::Raw};
 use serde::Serialize;
 use serde_json::value::RawValue;
-use wade_graph::{Event, EventIndex, Graph, Lookup, Membership, RoomState, State};
+use wade_graph::{Event, EventIndex, Graph, Lookup, Membership, RoomState, ServerAcl, State};
 use wade_limits::sizes;
 use wade_rooms::{Display, LogEntry, LogIndex, MadeUp, Mark, MembershipRecord, Result, View};
 use wade_store::StreamPosition;
@@ -254,8 +254,11 @@ impl<'a> Window<'a> {
 }
 
 /// Adds a member event that reached us outside its room's graph: an invite, a knock, or their end.
-pub(super) fn add_outside(record: MembershipRecord, step: &mut Step) {
+pub(super) fn add_outside(record: MembershipRecord, servers: &ServerAcl, step: &mut Step) {
     let Some(outside) = record.outside else { return };
+    if record.membership == Membership::Invite && servers.denies_sender_of(outside.pdu.get()) {
+        return;
+    }
     let mut event = some_fields(&outside.pdu, &CLIENT_FIELDS);
     event.insert("event_id".into(), raw(&record.event_id));
     event.insert("room_id".into(), raw(&record.room_id));

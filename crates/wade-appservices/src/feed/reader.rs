@@ -95,7 +95,12 @@ impl Reader {
         }
         if appservice.registration.wants_ephemeral() {
             ephemeral::fit_receipts(store, &mut changes)?;
-            encryption::add_messages((store, appservice), &mut changes, step)?;
+            encryption::add_messages(
+                (store, appservice),
+                &self.sources.servers,
+                &mut changes,
+                step,
+            )?;
         }
         for (user, record) in outside {
             // In a room that we follow, the same event comes through the graph.
@@ -104,7 +109,7 @@ impl Reader {
                 && record.position <= changes.until.position
                 && room.is_none_or(|room| !room.status().is_live())
             {
-                events::add_outside(record, step);
+                events::add_outside(record, &self.sources.servers, step);
             }
         }
         Ok(changes)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use http::StatusCode;
 use ruma::{OwnedUserId, UserId, api::error::ErrorCode};
 use serde::Deserialize;
-use wade_accounts::{Accounts, Role};
+use wade_accounts::Accounts;
 use wade_appservices::Appservices;
 use wade_http::{Incoming, MatrixError, Result};
 
@@ -41,7 +41,7 @@ impl AppserviceUsers {
             MatrixError::bad_request(ErrorCode::InvalidUsername, "That does not make a user ID")
         })?;
         self.appservices.check_may_register(Some(appservice), &user)?;
-        self.accounts.create(&user, None, Role::User).await?;
+        self.accounts.create_for_appservice(&user).await?;
         Ok(user)
     }
 

@@ -38,13 +38,18 @@ impl Entrance {
         limiters.logins.admit(&address)?;
         let user_id = accounts.identify_with_password(name).await?.ok_or_else(wrong_password)?;
         limiters.admit_login_to(&user_id, address)?;
-        let proof = accounts.prove(&user_id, password).await?;
+        let log_refusal = |refusal: &MatrixError| {
+            let (user, why) = (user_id.as_str(), refusal.message());
+            tracing::info!(user, from = %address, why, "a login failed");
+        };
+        let proof = accounts.prove(&user_id, password).await.inspect_err(log_refusal)?;
         if proof.is_none() {
             // A name that is nobody's may be a password in the wrong field.
             let user = accounts.has_password(&user_id).await?.then_some(user_id.as_str());
             tracing::info!(user, from = %address, "a login failed");
             return Err(wrong_password());
         }
+        accounts.require_unlocked(&user_id).await.inspect_err(log_refusal)?;
         Ok(Identified { user_id, proof })
     }
 

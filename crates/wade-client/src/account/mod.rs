@@ -9,6 +9,7 @@ mod entrance;
 pub(crate) mod fallback;
 mod interactive;
 pub(crate) mod login;
+mod login_forms;
 pub(crate) mod manage;
 mod page;
 mod provider_cookie;

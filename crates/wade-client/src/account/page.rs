@@ -16,6 +16,9 @@ const STYLE: &str = include_str!("page.css");
 const DONE_SCRIPT: &str =
     "window.onAuthDone ? window.onAuthDone() : window.opener?.postMessage('authDone', '*')";
 
+/// A second click would send a form again, or hit whatever the next page has in that place.
+const CLICK_SCRIPT: &str = "addEventListener('click', e => e.detail > 1 && e.target.closest('button') && e.preventDefault())";
+
 pub(crate) struct Page {
     status: StatusCode,
     location: Option<String>,
@@ -118,6 +121,7 @@ impl Page {
                 meta name="viewport" content="width=device-width, initial-scale=1";
                 title { (title) }
                 style { (PreEscaped(STYLE)) }
+                script { (PreEscaped(CLICK_SCRIPT)) }
                 main { h1 { (title) } (content) }
             }
         };
@@ -128,10 +132,10 @@ impl Page {
 impl Reply for Page {
     /// No other site may frame a page and have it clicked, or learn its URL, which may hold a code.
     fn render(self) -> Result<Response> {
-        let [style, script] =
-            [STYLE, DONE_SCRIPT].map(|it| BASE64_STANDARD.encode(Sha256::digest(it)));
+        let [style, done, click] =
+            [STYLE, DONE_SCRIPT, CLICK_SCRIPT].map(|it| BASE64_STANDARD.encode(Sha256::digest(it)));
         let policy = format!(
-            "default-src 'none'; style-src 'sha256-{style}'; script-src 'sha256-{script}'; frame-ancestors 'none'"
+            "default-src 'none'; style-src 'sha256-{style}'; script-src 'sha256-{done}' 'sha256-{click}'; frame-ancestors 'none'"
         );
         let mut response = Response::builder()
             .status(self.status)

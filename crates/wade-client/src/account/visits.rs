@@ -14,8 +14,8 @@ use wade_limits::Address;
 use wade_sso::{Purpose, SingleSignOn};
 
 use super::{
-    Entrance, FORGOTTEN_PASSWORD_PATH, Identified, Page, provider_cookie::send_to,
-    register::Admitted,
+    Entrance, FORGOTTEN_PASSWORD_PATH, Identified, Page, login_forms::LoginForms,
+    provider_cookie::send_to, register::Admitted,
 };
 use crate::settings::{PasswordLogin, Registration, Settings};
 
@@ -33,6 +33,8 @@ pub(crate) enum LoginAge {
 struct Form {
     ticket: Option<String>,
     provider: Option<String>,
+    /// Every form of ours that takes a password has one. A script need not.
+    form_id: Option<String>,
     username: String,
     password: String,
     /// It is there, even if empty, in the form that creates an account.
@@ -58,6 +60,7 @@ pub(crate) struct Visits {
     settings: Arc<Settings>,
     sso: Option<SingleSignOn>,
     tokens: RegistrationTokens,
+    forms: Arc<LoginForms>,
     /// Each with the path of its page.
     tickets: Arc<Expiring<(Identified, String)>>,
 }
@@ -69,7 +72,14 @@ impl Visits {
         sso: Option<SingleSignOn>,
         tokens: RegistrationTokens,
     ) -> Self {
-        Self { entrance, settings, sso, tokens, tickets: Expiring::new(TICKET_LIFETIME).into() }
+        Self {
+            entrance,
+            settings,
+            sso,
+            tokens,
+            forms: LoginForms::new().into(),
+            tickets: Expiring::new(TICKET_LIFETIME).into(),
+        }
     }
 
     /// The visit that `request` is part of, or else the page that leads to one.
@@ -84,7 +94,8 @@ impl Visits {
                 uri.query().is_some_and(|it| it.split('&').any(|it| it == "prompt=create"));
             return Ok(Err(self.login_page(wants_account, None)));
         }
-        let Form { ticket, provider, username, password, registration_token } = request.form()?;
+        let Form { ticket, provider, form_id, username, password, registration_token } =
+            request.form()?;
         if let Some(ticket) = ticket {
             let found =
                 self.tickets.update(&ticket, |it| it.clone()).filter(|it| it.1 == uri.path());
@@ -97,10 +108,17 @@ impl Visits {
             let purpose = Purpose::Visit { page, needs_fresh_login: age == LoginAge::Fresh };
             return Ok(Err(send_to(sso, &provider, purpose).await?));
         }
+        if form_id.as_ref().is_some_and(|id| !self.forms.is_fresh(id)) {
+            let refusal = MatrixError::forbidden("This page has expired. Log in again");
+            return Ok(Err(self.login_page(false, Some(refusal))));
+        }
         let who = match &registration_token {
             Some(token) => self.register(username.trim(), password, token.trim(), address).await,
             None => self.entrance.check_password(username.trim(), password, address).await,
         };
+        if let Some(id) = form_id.filter(|_| who.is_ok()) {
+            self.forms.spend(id);
+        }
         match who {
             Ok(who) => self.entrance.recheck(&who).await.map(|()| Ok(self.begin(who, uri.path()))),
             Err(refusal) => Ok(Err(self.login_page(registration_token.is_some(), Some(refusal)))),
@@ -164,6 +182,7 @@ impl Visits {
         let Settings { server_name, passwords, registration, .. } = &*self.settings;
         let credentials = |autocomplete: &str| {
             html! {
+                input type="hidden" name="form_id" value=(self.forms.new_id());
                 input name="username" placeholder="Username" aria-label="Username" autocomplete="username" autocapitalize="none" required;
                 input name="password" type="password" placeholder="Password" aria-label="Password" autocomplete=(autocomplete) required;
             }

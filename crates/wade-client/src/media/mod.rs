@@ -17,19 +17,21 @@ use ruma::{
     },
     serde::JsonObject,
 };
+use wade_accounts::{Accounts, Sessions};
 use wade_http::{Incoming, Json, Result, UnreadBody};
 use wade_media::{FilePart, Labels, Media, MediaFile, MediaUri, ThumbnailSize, Wanted};
 
 use crate::session::Session;
 
 pub(crate) async fn upload(
-    media: Media,
+    (media, sessions, accounts): (Media, Sessions, Accounts),
     session: Session,
     request: upload::Request,
     body: UnreadBody,
 ) -> Result<upload::Response> {
     let labels = Labels::new(request.content_type.as_deref(), request.filename.as_deref());
-    let uri = media.uploads().add(&session.user_id, labels, body).await?;
+    let check_user = session.confirm_good_standing(&sessions, &accounts);
+    let uri = media.uploads().add(&session.user_id, labels, body, check_user).await?;
     Ok(upload::Response::new(uri.to_mxc()))
 }
 
@@ -45,14 +47,15 @@ pub(crate) async fn reserve(
 }
 
 pub(crate) async fn upload_reserved(
-    media: Media,
+    (media, sessions, accounts): (Media, Sessions, Accounts),
     session: Session,
     request: upload_reserved::Request,
     body: UnreadBody,
 ) -> Result<Json<JsonObject>> {
     let labels = Labels::new(request.content_type.as_deref(), request.filename.as_deref());
+    let check_user = session.confirm_good_standing(&sessions, &accounts);
     let uri = MediaUri::new(request.server_name, request.media_id)?;
-    media.uploads().complete(&uri, &session.user_id, labels, body).await?;
+    media.uploads().complete(&uri, &session.user_id, labels, body, check_user).await?;
     Ok(Json(JsonObject::new()))
 }
 

@@ -1,11 +1,14 @@
 //! Giving tokens for a grant, and taking them back (RFC 7009).
 
+use std::time::Duration;
+
 use axum::response::Response;
 use http::{HeaderValue, header::CACHE_CONTROL};
+use ruma::api::error::ErrorCode;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use wade_accounts::{NewSession, Sessions, Tokens};
-use wade_http::{Anyone, Incoming, Json, Reply, Result};
+use wade_http::{Anyone, Incoming, Json, MatrixError, Reply, Result};
 use wade_limits::Address;
 
 use super::{
@@ -58,6 +61,10 @@ pub(crate) async fn issue(
     let Form { grant_type, client_id, refresh_token } = form(&request)?;
     if grant_type == "refresh_token" {
         let tokens = entrance.sessions.refresh(&refresh_token).await;
+        // A client logs out on any other refusal, and its session is to outlast the lock.
+        if tokens.as_ref().is_err_and(|error| *error.errcode() == ErrorCode::UserLocked) {
+            return Err(MatrixError::limit_exceeded(Duration::from_mins(1)));
+        }
         return Ok(Issued { tokens: tokens.map_err(as_oauth("invalid_grant"))?, scope: None });
     }
     let client = Client::with_id(&client_id).map_err(as_oauth("invalid_client"))?;

@@ -48,9 +48,12 @@ pub(crate) async fn create(
     if is_published {
         directory.check_may_publish(&creator).await?;
     }
-    invites.admit(&session, request.invite.clone()).await?;
     let introduction = memberships.introduction(&creator, None).await?;
     let mut drafts = blueprint.drafts(introduction.clone())?;
+    let in_state = drafts.iter().filter(|it| it.stated_membership() == Some(Membership::Invite));
+    let mut invitees = request.invite.clone();
+    invitees.extend(in_state.filter_map(|it| UserId::parse(it.state_key.as_deref()?).ok()));
+    invites.admit(&session, invitees).await?;
     let mut invites_abroad = Vec::new();
     for invitee in &request.invite {
         let mut content = memberships.invitation(&creator, invitee, None).await?;

@@ -130,7 +130,7 @@ async fn add(
         outcome: None,
     };
     check(&rooms, &event).await?;
-    Ok(Json(json!({ "delay_id": scheduler.add(event).await? })))
+    Ok(Json(json!({ "delay_id": scheduler.add(event, &session.device_id).await? })))
 }
 
 /// Refuses what could not be sent now, and what takes more than sending.

@@ -7,19 +7,22 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use http::StatusCode;
-use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, UserId, api::error::ErrorCode};
+use ruma::{DeviceId, MilliSecondsSinceUnixEpoch, OwnedEventId, UserId, api::error::ErrorCode};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::{sync::Notify, time::sleep};
 use wade_accounts::Accounts;
-use wade_graph::{Draft, Graph};
+use wade_graph::{Draft, Graph, Membership};
 use wade_http::{MatrixError, Result};
 use wade_limits::users::{FINALISED_EVENTS, SCHEDULED_EVENTS};
 use wade_rooms::{ClientTransaction, Rooms};
-use wade_store::{Batch, Store, delayed_events::DelayedEvent};
+use wade_store::{
+    Batch, Store,
+    delayed_events::{DelayedEvent, Scheduled},
+};
 use wade_tasks::{Turns, spawn_service};
 
-use super::{StateWait, content_from, find, send::send};
+use super::{Notices, StateWait, content_from, find, send::send};
 use crate::{rate_limit::Limiters, reading::DELAYED_SCOPE, suspension};
 
 const SENT_AT_ONCE: u64 = 1024;
@@ -40,6 +43,7 @@ pub(super) enum Action {
 pub(crate) struct Scheduler {
     accounts: Accounts,
     limiters: Arc<Limiters>,
+    notices: Notices,
     rooms: Rooms,
     state_wait: StateWait,
     store: Store,
@@ -69,10 +73,12 @@ impl Scheduler {
         rooms: Rooms,
         accounts: Accounts,
         limiters: Arc<Limiters>,
+        notices: Notices,
         state_wait: StateWait,
     ) -> Self {
         let (turns, added) = (Turns::new(1).into(), Arc::default());
-        let scheduler = Self { accounts, limiters, rooms, state_wait, store, turns, added };
+        let scheduler =
+            Self { accounts, limiters, notices, rooms, state_wait, store, turns, added };
         spawn_service("delayed events", scheduler.clone().run());
         scheduler
     }
@@ -84,7 +90,7 @@ impl Scheduler {
     }
 
     /// `event` has the digest of its request for an ID. Gives its whole ID, which ends in a secret.
-    pub(super) async fn add(&self, mut event: DelayedEvent) -> Result<String> {
+    pub(super) async fn add(&self, mut event: DelayedEvent, device: &DeviceId) -> Result<String> {
         let (_turn, sender) =
             (self.turns.take(event.sender.to_string()).await, event.sender.clone());
         if let Some(id) = self.made_by(&sender, &event.id).await? {
@@ -98,7 +104,7 @@ impl Scheduler {
             return Err(MatrixError::limit_exceeded(until_the_next));
         }
         let mut batch = Batch::default();
-        batch.schedule_event(event);
+        batch.schedule_event(event, device);
         // Even a commit that fails may have reached the disk.
         let outcome = self.store.commit(batch).await;
         self.added.notify_one();
@@ -160,9 +166,9 @@ impl Scheduler {
             };
             let now = now();
             let wait =
-                soonest.iter().find(|it| it.1 > now).map(|it| LONGEST_SLEEP_MS.min(it.1 - now));
-            for (id, due) in soonest {
-                if due <= now && begun.insert(id.clone()) {
+                soonest.iter().find(|it| it.due > now).map(|it| LONGEST_SLEEP_MS.min(it.due - now));
+            for id in next_in_line(soonest, now) {
+                if begun.insert(id.clone()) {
                     sending.push(async {
                         if let Err(error) = self.send_if_due(&id).await {
                             tracing::debug!("a delayed event must wait: {error}");
@@ -209,7 +215,11 @@ impl Scheduler {
         }
         self.limiters.changes.admit(&event.sender)?;
         let room = find(&self.rooms, &event.room_id).await?;
-        send(self.state_wait, &room, draft_of(event)?, transaction_of(event)).await
+        let draft = draft_of(event)?;
+        if draft.stated_membership() == Some(Membership::Leave) {
+            self.notices.check_may_leave(&event.sender, room.id()).await?;
+        }
+        send(self.state_wait, &room, draft, transaction_of(event)).await
     }
 
     async fn sent_as(&self, event: &DelayedEvent) -> Result<Option<OwnedEventId>> {
@@ -226,10 +236,28 @@ impl Scheduler {
 
     async fn finalise(&self, event: &DelayedEvent, mut outcome: Value) -> Result<()> {
         let (mut batch, now) = (Batch::default(), now());
+        // A copy here would outlast the event's redaction and its expiry.
+        if outcome["event_id"].is_string() {
+            batch.empty_delayed_event(&event.id);
+        }
         outcome["finalised_ts"] = now.into();
         batch.finalise_delayed_event(event, outcome.to_string(), now, FINALISED_EVENTS);
         Ok(self.store.commit(batch).await.map(drop)?)
     }
+}
+
+/// The IDs of the events that are due and wait for no other. In its room, an event follows the
+/// earlier ones of its sender, and those that set the same state.
+fn next_in_line(soonest: Vec<Scheduled>, now: u64) -> Vec<String> {
+    let (mut senders, mut slots, mut next) = (HashSet::new(), HashSet::new(), Vec::new());
+    for Scheduled { id, due, sender, room_id, kind, state_key } in soonest {
+        let is_first_of_sender = senders.insert((room_id.clone(), sender));
+        let is_first_in_slot = state_key.is_none_or(|key| slots.insert((room_id, kind, key)));
+        if due <= now && is_first_of_sender && is_first_in_slot {
+            next.push(id);
+        }
+    }
+    next
 }
 
 /// No device has an empty ID.

@@ -55,8 +55,9 @@ impl EncryptionSync {
         received: Received,
     ) -> Result<ToDeviceSection> {
         let device = (&*session.user_id, &*session.device_id);
-        let (events, unsent_from) =
+        let (mut events, unsent_from) =
             self.to_device.messages(device, received, snapshot.now.position)?;
+        events.retain(|event| !session.servers.denies_sender_of(event.get()));
         Ok(ToDeviceSection { events, unsent_from })
     }
 

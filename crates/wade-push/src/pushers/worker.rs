@@ -120,6 +120,15 @@ impl Worker {
     /// Each attempt looks afresh, so that what has been read or redacted meanwhile is not pushed.
     async fn push_next(&mut self) -> Result<Outcome, Failure> {
         let (Pending { mut pushes, unread_rooms }, now) = self.wait().await?;
+        let user = self.key.user_id.clone();
+        // A locked account is told nothing, and its pusher may be a thief's.
+        if self.store.read(move |store| store.is_locked(&user)).await.map_err(MatrixError::from)? {
+            if !pushes.is_empty() {
+                self.commit(|batch, key| batch.advance_pusher(key, now.position)).await?;
+            }
+            (self.since, self.unread_rooms) = (now, Some(unread_rooms));
+            return Ok(Outcome::Done);
+        }
         pushes.retain(|push| !self.once_withheld.contains(&push.event_id));
         let is_pending = |id: &OwnedEventId| pushes.iter().any(|push| push.event_id == *id);
         self.pushed.retain(is_pending);

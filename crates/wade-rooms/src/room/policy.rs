@@ -85,7 +85,7 @@ impl Room {
         old: EventIndex,
         draft: Draft,
     ) -> Result<Option<OwnedEventId>> {
-        let _turn = self.senders.take(&draft.sender).await;
+        let (_turn, copy) = (self.senders.take(&draft.sender).await, draft.clone());
         let build = self.writer.call(move |engine| {
             let now = MilliSecondsSinceUnixEpoch::now();
             engine
@@ -95,7 +95,11 @@ impl Room {
         });
         let Some(event) = build.await? else { return Ok(None) };
         let event = self.with_policy_signature(event).await?;
-        self.writer.call(|engine| engine.send_screened(event, None)).await.map(Some)
+        // A kick may have come while the policy server was asked.
+        let send = self.writer.call(move |engine| {
+            engine.would_replace(old, &copy)?.then(|| engine.send_screened(event, None)).transpose()
+        });
+        send.await
     }
 
     /// An event that we are about to send, with the signature of the room's policy server if it has

@@ -68,6 +68,8 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("delayed_stickiness.sql"),
     include_str!("profile_fields.sql"),
     include_str!("held_invites.sql"),
+    include_str!("logins.sql"),
+    include_str!("delayed_devices.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

@@ -242,3 +242,16 @@ async fn a_mailbox_takes_a_short_message_only_from_somebody_who_has_read_the_las
     send(Request::delete(url), "").await;
     assert_eq!(send(get(), "").await.0.status(), 404);
 }
+
+#[tokio::test]
+async fn a_login_form_that_a_browser_sends_again_lets_nobody_in() {
+    let (mut server, app) = App::start().await;
+    let url = app.login_url();
+    let id = Browser::default().get(&url).await.field("form_id");
+    let form = [("form_id", &*id), ("username", "ada"), ("password", PASSWORD)];
+
+    assert!(post(&url, &form).await.text().contains("ticket"));
+    assert!(!post(&url, &form).await.text().contains("ticket"));
+    server.crash_and_restart().await;
+    assert!(!post(&url, &form).await.text().contains("ticket"));
+}

@@ -2,6 +2,7 @@
 
 const STATUS_EVERY_MS = 1000;
 const DISK_EVERY_MS = 15000;
+const ANSWER_WITHIN_MS = 5000;
 const PLOTS = [
   ["events_per_s", "Events", "a second"],
   ["client_requests_per_s", "Clients' requests", "a second"],
@@ -177,7 +178,9 @@ async function ask(path, body) {
 
 function showView() {
   $("#login").hidden = Boolean(sessionStorage.token);
-  $("main").hidden = $("#log-out").hidden = !sessionStorage.token;
+  // It may still have the last admin's figures, so it stays hidden until this session is answered.
+  $("main").hidden = true;
+  $("#log-out").hidden = !sessionStorage.token;
 }
 
 async function logOut(why) {
@@ -190,8 +193,15 @@ async function logOut(why) {
 // Runs until the session that it began in ends.
 async function follow(path, show, pause) {
   for (const token = sessionStorage.token; token && token === sessionStorage.token; ) {
+    const warning = setTimeout(() => {
+      $("#trouble").textContent = "The server does not answer";
+      $("#trouble").hidden = false;
+    }, ANSWER_WITHIN_MS);
     try {
-      show(await ask(path));
+      const answer = await ask(path).finally(() => clearTimeout(warning));
+      if (token !== sessionStorage.token) return;
+      show(answer);
+      $("main").hidden = false;
       $("#trouble").hidden = true;
     } catch (error) {
       if ([401, 403].includes(error.status)) return logOut(error.message);

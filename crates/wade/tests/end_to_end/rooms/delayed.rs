@@ -151,3 +151,24 @@ async fn a_new_password_ends_the_events_that_were_scheduled_under_the_old_one() 
     act(&ada, &thiefs, "send").await.refused(404, "M_NOT_FOUND");
     act(&bob, &others, "send").await.ok();
 }
+
+#[tokio::test]
+async fn a_logout_ends_the_events_that_its_device_has_scheduled() {
+    let (server, ada, bob, room) = scene().await;
+    let id = schedule(&ada, &room, "Spam", HOUR).await.text("delay_id");
+
+    ada.post("/logout", json!({})).await.ok();
+
+    let path = format!("/_matrix/client/unstable/org.matrix.msc4140/delayed_events/{id}/send");
+    server.client().post(&path, json!({})).await.refused(404, "M_NOT_FOUND");
+    assert_eq!(bob.history(&room).await, [""; 0]);
+}
+
+#[tokio::test]
+async fn a_delayed_event_that_has_been_sent_keeps_no_copy_of_its_content() {
+    let (_server, ada, bob, room) = scene().await;
+    let id = schedule(&ada, &room, "Secret", 1).await.text("delay_id");
+
+    assert_eq!(once_finalised(&ada, &id).await["content"], json!({}));
+    assert_eq!(bob.history(&room).await, ["Secret"]);
+}

@@ -1,0 +1,7 @@
+# A delayed leave rejected a server notice
+
+- **Found by** a model testing accounts, moderation and bridges.
+- **How it showed.** The invite was gone unread.
+- **Cause.** The scheduler skipped `check_may_leave`.
+- **Fix.** It makes that check when it sends.
+- **Test.** The story of the same name as this file.

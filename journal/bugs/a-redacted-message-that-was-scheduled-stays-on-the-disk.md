@@ -1,0 +1,7 @@
+# A redacted message that was scheduled stayed on the disk
+
+- **Found by** a model testing the operator's tools.
+- **How it showed.** Its text was there long after `redacted_for`.
+- **Cause.** The delayed event kept a copy.
+- **Fix.** The copy is emptied when it is sent, and the upgrade empties older ones.
+- **Test.** The story of the same name as this file.

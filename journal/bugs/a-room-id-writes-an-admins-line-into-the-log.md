@@ -1,0 +1,7 @@
+# A room ID wrote lines into the log
+
+- **Found by** a model testing accounts, moderation and bridges.
+- **How it showed.** Line breaks in it forged a line.
+- **Cause.** Fields were not escaped.
+- **Fix.** The text format escapes control characters in all fields.
+- **Test.** The story of the same name as this file.

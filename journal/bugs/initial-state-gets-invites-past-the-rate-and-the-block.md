@@ -1,0 +1,7 @@
+# `initial_state` got invites past the rate and the block
+
+- **Found by** a model testing accounts, moderation and bridges.
+- **How it showed.** Twenty invites arrived from a user over her rate.
+- **Cause.** Only `invite` was admitted.
+- **Fix.** Both lists are admitted together.
+- **Test.** The story of the same name as this file.
