@@ -121,7 +121,7 @@ impl Page {
                 meta name="viewport" content="width=device-width, initial-scale=1";
                 title { (title) }
                 style { (PreEscaped(STYLE)) }
-                script { (PreEscaped(CLICK_SCRIPT)) }
+                @if content.0.contains("<form") { script { (PreEscaped(CLICK_SCRIPT)) } }
                 main { h1 { (title) } (content) }
             }
         };
