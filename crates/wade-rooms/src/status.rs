@@ -163,13 +163,13 @@ impl Status {
             && (self.is_crowded()
                 || !self.is_steady
                 || self.checks_auth_events
+                || self.has_changes_waiting
                 || self.awaits_content())
     }
 
     /// Whether the servers in reach are yet to be asked for some [stripped](Self::stripped) event.
     pub fn awaits_content(&self) -> bool {
         self.stripped.values().any(|search| *search == ContentSearch::Due)
-                || self.has_changes_waiting)
     }
 
     /// Loose ends wait for the resync, which brings most of what their events cite.
