@@ -77,6 +77,98 @@ known_issues! { backlogs:
         => "the first send waited for the backlog",
 }
 
+known_issues! { everyday_use:
+    a_deactivation_after_a_restore_leaves_every_room
+        => "the command succeeded with",
+    a_name_changed_after_a_restore_reaches_the_room
+        => "which has caught up",
+    an_email_address_is_handled_as_the_standards_say
+        => "folded address does not log in",
+    an_email_can_be_asked_for_under_r0
+        => "M_UNRECOGNIZED for",
+    a_bridge_can_count_its_one_time_keys
+        => "expected a map at line",
+    a_bridge_gets_a_kick_before_the_invite_that_follows_it
+        => "a running bridge got",
+    a_bridge_is_not_given_what_was_redacted_during_its_outage
+        => "s after the redaction the bridge came back and was given",
+    a_bridge_is_told_of_a_returning_users_new_device
+        => "no transaction names Bob as",
+    a_refused_item_keeps_back_no_event_of_an_outage
+        => "s after it was back and had pinged",
+    a_list_does_not_narrow_the_state_that_a_subscription_asks_for
+        => "a subscription to all the state of a room of three has the members",
+    a_long_nickname_does_not_stop_a_rooms_threads_on_postgresql
+        => "thread and /relations",
+    a_long_profile_in_cyrillic_can_be_fetched
+        => "asking for the profile/displayname gave",
+    a_progressive_photograph_of_24_megapixels_gets_a_thumbnail
+        => "the thumbnail gave",
+    a_search_of_many_rooms_reaches_the_older_matches
+        => "the search ends with",
+    an_alias_follows_an_upgrade_despite_a_restart
+        => "a minute after the restart the alias and the directory still lead to the old room",
+    sliding_sync_gives_sticky_events_if_asked_later
+        => "no answer has the room",
+    a_kicked_users_element_encrypts_for_the_right_members
+        => "unable to decrypt",
+    synapses_users_stop_encrypting_for_devices_that_were_logged_out
+        => "s client still has",
+    a_message_after_synapses_purge_arrives
+        => "four minutes after the link is back Sam",
+    a_founder_returns_after_the_join_rule_has_changed
+        => "and the last got",
+    a_room_gets_full_state_though_its_synapse_resident_leaves
+        => "both servers are up",
+    a_denied_servers_words_reach_no_user
+        => "spam as a reason",
+    a_user_who_blocks_invites_gets_server_notices
+        => "the command said",
+    redacting_a_user_reaches_what_nobody_has_scrolled_to
+        => "the command succeeded with",
+    a_badge_is_cleared_despite_a_gateways_hiccup
+        => "s after the gateway is back the phone",
+    a_mention_beside_a_few_kilobytes_of_json_counts
+        => "s notifications and highlights are",
+    a_restart_loses_no_mention_in_a_room_with_many_threads
+        => "a restart turned two rooms",
+    a_restart_pushes_nothing_that_was_said_while_a_room_was_muted
+        => "muted messages were pushed",
+    a_scheduled_message_marks_no_mention_as_read
+        => "Bob has read nothing",
+    changing_ones_name_often_drops_no_unread_mention
+        => "the unread mention counts as",
+    rooms_that_are_read_do_not_cut_another_rooms_count
+        => "unread messages count",
+    a_failover_after_a_restore_is_no_second_restore
+        => "after a clean failover",
+    a_start_after_a_killed_restore_serves_no_empty_server
+        => "registering her name gives",
+    an_import_repeats_no_to_device_message_that_a_client_has_had
+        => "Ada had had the messages",
+    one_large_file_does_not_take_the_cache_over_its_size
+        => "a cache of",
+    a_banned_user_finds_no_later_message_by_search
+        => "Bob reads a message from after his ban by",
+    a_knocker_cannot_read_the_new_topic_of_a_closed_room
+        => "who was never let in",
+    a_late_reply_takes_its_place_in_its_thread
+        => "the thread reads",
+    a_message_beside_a_join_that_lost_is_shown_after_a_rejoin
+        => "rooms six whole scrolls lacked the message",
+    scrolling_forward_from_a_link_has_both_sides_of_a_fork
+        => "the scroll reached the present without",
+    a_redacted_join_in_version_8_does_not_split_the_members
+        => "s later the newcomer lacks the members",
+}
+
+known_issues! { as_root:
+    a_restart_on_a_full_disk_gives_no_bare_io_error
+        => "it does not start",
+    reading_goes_on_if_a_token_is_due_on_a_full_disk
+        => "/refresh gives",
+}
+
 fixed! { disks:
     after_an_empty_disk_a_message_brings_us_back_and_typing_does_not,
     an_old_disk_passes_for_current_while_no_peer_answers,
@@ -97,6 +189,7 @@ fixed! { disks:
 }
 
 fixed! { interop:
+    no_member_event_cuts_off_synapse_on_postgresql,
     a_real_client_stops_showing_what_was_withdrawn,
     a_running_client_goes_on_after_a_restore,
 }
@@ -136,6 +229,10 @@ fixed! { joins:
 }
 
 fixed! { reading:
+    a_banned_user_cannot_read_the_reasons_of_later_redactions,
+    a_newcomers_history_has_its_residents_absence,
+    a_sticky_events_context_shows_no_hidden_past,
+    history_goes_on_while_the_founder_is_up_and_has_it,
     a_first_scroll_has_a_side_branch,
     a_page_that_waits_ends_at_its_readers_kick,
     a_scroll_waits_at_a_gap_that_is_being_filled,
@@ -152,4 +249,78 @@ fixed! { backdating:
     a_backdated_event_does_not_delay_full_state,
     a_banned_user_adds_no_name_to_history,
     a_user_who_is_banned_after_our_join_adds_nothing_to_history,
+}
+
+fixed! { redacted_copies:
+    a_newcomer_accepts_a_member_who_was_invited_by_email,
+    a_newcomer_accepts_the_members_of_a_restricted_room_of_version_8,
+    a_newcomer_has_the_names_of_the_latest_members,
+    a_redaction_during_an_absence_is_applied_in_version_10,
+    an_acl_that_crosses_a_join_does_not_cut_the_newcomer_off,
+    clients_learn_of_state_that_is_redacted_in_a_gap,
+    new_members_have_their_names_after_a_rejoin,
+    newcomers_cannot_read_a_message_that_was_redacted_while_we_were_out,
+    redacting_the_server_acl_does_not_split_the_room,
+}
+
+fixed! { partitions:
+    a_ban_after_a_long_partition_does_not_split_an_announcement_room,
+    a_join_that_lost_in_a_long_partition_ends_at_home_too,
+    a_newcomer_cannot_read_the_closed_side_of_a_deep_fork,
+    all_messages_come_back_once_their_sender_is_let_in,
+}
+
+fixed! { operating:
+    a_key_that_is_rotated_right_after_an_import_is_retired,
+    a_message_from_just_before_a_stop_expires_on_time,
+    a_redacted_message_that_was_scheduled_leaves_the_disk,
+    an_interrupted_migrate_leaves_no_stale_copy,
+    the_disk_budget_outlasts_a_lost_connection_during_a_purge,
+}
+
+fixed! { notifications:
+    a_deeply_nested_push_rule_erases_no_other,
+    the_oldest_of_a_thousand_thread_receipts_is_kept,
+}
+
+fixed! { moderation:
+    a_delayed_leave_cannot_reject_a_server_notice,
+    a_denied_servers_invite_reaches_no_bridge,
+    a_half_refused_admin_change_is_logged,
+    a_new_name_undoes_no_kick_under_a_policy_server,
+    a_room_id_cannot_write_a_line_into_the_log,
+    an_upload_under_way_ends_with_a_suspension,
+    invites_in_initial_state_obey_the_rate_and_the_block,
+    redacting_a_user_goes_past_a_second_first_join,
+}
+
+fixed! { invites:
+    a_rejection_outlasts_a_member_that_has_yet_to_hear_of_the_invite,
+    a_rejection_reaches_the_room_though_the_inviter_has_left,
+    an_invite_is_withdrawn_while_a_left_room_still_resyncs,
+    another_moderator_can_end_an_invite,
+}
+
+fixed! { encryption:
+    an_invitees_new_device_is_announced,
+    an_upgrade_keeps_encryption_on_after_a_redaction,
+}
+
+fixed! { clients:
+    a_new_login_under_an_old_device_id_loses_no_message,
+    delayed_events_go_out_in_order_after_a_restart,
+}
+
+fixed! { bridges:
+    new_users_join_the_first_rooms_despite_double_puppeting,
+    no_transaction_id_is_used_again_after_a_clock_was_corrected,
+}
+
+fixed! { accounts:
+    a_locked_user_cannot_refresh_their_tokens,
+    a_locked_users_pusher_is_sent_nothing,
+    a_logged_out_thief_cannot_act_through_a_delayed_event,
+    an_erased_users_name_and_reasons_reach_no_newcomer,
+    an_open_sync_ends_with_a_login_that_replaces_its_session,
+    failed_logins_of_locked_and_closed_accounts_are_logged,
 }

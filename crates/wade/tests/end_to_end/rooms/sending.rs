@@ -143,15 +143,17 @@ async fn redacted_state_is_gone_from_every_answer() {
 }
 
 #[tokio::test]
-async fn a_transaction_id_of_any_length_and_a_nul_anywhere_are_accepted() {
+async fn a_transaction_id_of_any_length_and_a_nul_in_it_or_the_body_are_accepted() {
     let server = World::new().wade().await;
     let ada = server.user("ada").await;
     let room = ada.create_public_room().await;
     // Random, so that no database can compress it.
     let long: String = (0..8192).map(|_| rand::random_range('a'..='z')).collect();
 
+    // Synapse on PostgreSQL could not store it.
+    assert_eq!(ada.put(&format!("/rooms/{room}/send/with%00nul/1"), json!({})).await.status, 400);
     for id in ["nul\0", &long] {
-        let path = format!("/rooms/{room}/send/with%00nul/{}", crate::harness::escape(id));
+        let path = format!("/rooms/{room}/send/org.example.note/{}", crate::harness::escape(id));
         let send = async || ada.put(&path, json!({ "body": "\0" })).await.text("event_id");
         let event_id = send().await;
         assert_eq!(send().await, event_id);

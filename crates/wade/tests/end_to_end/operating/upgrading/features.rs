@@ -107,7 +107,7 @@ async fn live(world: &World, servers: &mut [Server; 2], _: &[Gate; 2]) -> Memory
     Memory { ada: login_of(&ada), room, bridged_room, sent_once, delay_ids, kept }
 }
 
-async fn check(world: &World, servers: &mut [Server; 2], memory: Memory) {
+async fn check(world: &World, servers: &mut [Server; 2], _: &[Gate; 2], memory: Memory) {
     let Memory { ada, room, bridged_room, sent_once, delay_ids, kept: then } = memory;
     let bridge = with_bridge(world, servers).await;
     let ada = user_of(&servers[0], ada);

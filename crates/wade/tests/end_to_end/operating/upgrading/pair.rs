@@ -29,7 +29,7 @@ pub(super) async fn upgrade_pair<Memory: Serialize + DeserializeOwned>(
     name: &str,
     new_world: fn() -> World,
     live: impl AsyncFn(&World, &mut [Server; 2], &[Gate; 2]) -> Memory,
-    check: impl AsyncFn(&World, &mut [Server; 2], Memory),
+    check: impl AsyncFn(&World, &mut [Server; 2], &[Gate; 2], Memory),
 ) {
     let files = ["home", "hub", "json"].map(|part| format!("{name}.{part}.zst"));
     let world = new_world();
@@ -53,9 +53,9 @@ pub(super) async fn upgrade_pair<Memory: Serialize + DeserializeOwned>(
         let read = |path: &Path| zstd::decode_all(&*fs::read(path).unwrap()).unwrap();
         let [home, hub, memory] = files.each_ref().map(|name| read(&folder.join(name)));
         let world = new_world();
-        let (mut servers, _gates) = servers(&world);
+        let (mut servers, gates) = servers(&world);
         restore_database(&servers[0], home);
         restore_database(&servers[1], hub);
-        check(&world, &mut servers, serde_json::from_slice(&memory).unwrap()).await;
+        check(&world, &mut servers, &gates, serde_json::from_slice(&memory).unwrap()).await;
     }
 }

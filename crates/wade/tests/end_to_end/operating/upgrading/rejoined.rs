@@ -58,7 +58,7 @@ async fn live(_: &World, servers: &mut [Server; 2], [_, gate]: &[Gate; 2]) -> Me
     Memory { ada: login_of(&ada), bob: login_of(&bob), rooms }
 }
 
-async fn check(_: &World, [home, hub]: &mut [Server; 2], memory: Memory) {
+async fn check(_: &World, [home, hub]: &mut [Server; 2], _: &[Gate; 2], memory: Memory) {
     tokio::join!(home.start(), hub.start());
     let (ada, bob) = (user_of(home, memory.ada), user_of(hub, memory.bob));
     for room in &memory.rooms {

@@ -72,7 +72,7 @@ async fn live(world: &World, [home, hub]: &mut [Server; 2], gates: &[Gate; 2]) -
     Memory { ada: login_of(&ada), bob: login_of(&bob), crossed, restricted }
 }
 
-async fn check(_: &World, [home, hub]: &mut [Server; 2], memory: Memory) {
+async fn check(_: &World, [home, hub]: &mut [Server; 2], _: &[Gate; 2], memory: Memory) {
     tokio::join!(home.start(), hub.start());
     let Memory { ada, bob, crossed, restricted } = memory;
     let (ada, bob) = (user_of(home, ada), user_of(hub, bob));

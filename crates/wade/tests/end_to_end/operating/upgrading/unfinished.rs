@@ -90,11 +90,14 @@ async fn live(world: &World, servers: &mut [Server; 2], gates: &[Gate; 2]) -> Me
     Memory { ada, bob, full_room, partial_room, missing_parent: chain.remove(0) }
 }
 
-async fn check(world: &World, servers: &mut [Server; 2], memory: Memory) {
+async fn check(world: &World, servers: &mut [Server; 2], gates: &[Gate; 2], memory: Memory) {
     let Memory { ada, bob, full_room, partial_room, missing_parent } = memory;
+    // The saved copy of the hub's key lasts a week. So the hub serves its key, and at first nothing else.
+    gates.iter().for_each(|gate| gate.hold("/_matrix/federation/"));
+    servers[1].start().await;
     servers[0].start().await;
     push(world, servers, "parent", &[missing_parent]).await;
-    servers[1].start().await;
+    gates.iter().for_each(Gate::release);
     let (ada, bob) = (user_of(&servers[0], ada), user_of(&servers[1], bob));
 
     let has_said = async |user: &User, room, all: &[&str]| {
