@@ -4,4 +4,4 @@
 - **How it showed.** The invite was gone unread.
 - **Cause.** The scheduler skipped `check_may_leave`.
 - **Fix.** It makes that check when it sends.
-- **Test.** The story of the same name as this file.
+- **Test.** `a_delayed_leave_cannot_reject_a_server_notice`.

@@ -4,4 +4,4 @@
 - **How it showed.** They arrived after the denial.
 - **Cause.** The sender was tested only on receipt.
 - **Fix.** Syncs and bridges' feeds test it on delivery.
-- **Test.** The story of the same name as this file.
+- **Test.** `a_denied_servers_invite_reaches_no_bridge`.

@@ -4,4 +4,4 @@
 - **How it showed.** A request got 400, and had set a password.
 - **Cause.** It committed in steps, and logged last.
 - **Fix.** The profile is checked first, and a change that fails midway is logged too.
-- **Test.** The story of the same name as this file.
+- **Test.** `a_half_refused_admin_change_is_logged`.

@@ -4,4 +4,4 @@
 - **How it showed.** `/refresh` gave 200 during a lock.
 - **Cause.** It never read the lock.
 - **Fix.** It refuses. OAuth answers 429, since its clients log out on other refusals.
-- **Test.** The story of the same name as this file.
+- **Test.** `a_locked_user_cannot_refresh_their_tokens`.

@@ -4,4 +4,4 @@
 - **How it showed.** The gateway got their text.
 - **Cause.** Pushers never read the lock.
 - **Fix.** A pusher passes over what it finds during a lock.
-- **Test.** The story of the same name as this file.
+- **Test.** `a_locked_users_pusher_is_sent_nothing`.

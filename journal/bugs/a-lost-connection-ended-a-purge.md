@@ -8,4 +8,4 @@
 
 **The fix.** It tries again until it is done.
 
-**Test.** The story `a-lost-connection-during-a-purge-turns-the-disk-budget-off`.
+**Test.** `the_disk_budget_outlasts_a_lost_connection_during_a_purge`.

@@ -8,6 +8,6 @@
 
 **The fix.** A stop notes it too, and waits up to a second for that.
 
-**Test.** The story `a-message-from-just-before-a-stop-expires-late-by-the-whole-downtime`.
+**Test.** `a_message_from_just_before_a_stop_expires_on_time`.
 
 **What is left.** After a crash, the messages of the last step are still dated after the next start.

@@ -4,4 +4,4 @@
 - **How it showed.** Its text was there long after `redacted_for`.
 - **Cause.** The delayed event kept a copy.
 - **Fix.** The copy is emptied when it is sent, and the upgrade empties older ones.
-- **Test.** The story of the same name as this file.
+- **Test.** `a_redacted_message_that_was_scheduled_leaves_the_disk`.

@@ -4,4 +4,4 @@
 - **How it showed.** Line breaks in it forged a line.
 - **Cause.** Fields were not escaped.
 - **Fix.** The text format escapes control characters in all fields.
-- **Test.** The story of the same name as this file.
+- **Test.** `a_room_id_cannot_write_a_line_into_the_log`.

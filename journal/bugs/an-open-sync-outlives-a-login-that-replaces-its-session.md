@@ -4,4 +4,4 @@
 - **How it showed.** It told a message from after its token had ended.
 - **Cause.** `Sessions::confirm` could not tell a login from a refresh.
 - **Fix.** A device records its latest login, which is compared.
-- **Test.** The story of the same name as this file.
+- **Test.** `an_open_sync_ends_with_a_login_that_replaces_its_session`.

@@ -4,4 +4,4 @@
 - **How it showed.** A slow upload was kept and served.
 - **Cause.** The session was tested only before the transfer.
 - **Fix.** It is confirmed again before the commit.
-- **Test.** The story of the same name as this file.
+- **Test.** `an_upload_under_way_ends_with_a_suspension`.

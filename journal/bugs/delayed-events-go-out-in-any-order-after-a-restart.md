@@ -4,4 +4,4 @@
 - **How it showed.** Ten messages were shuffled after a restart.
 - **Cause.** All that were due were sent at once.
 - **Fix.** In its room, each waits for the earlier ones of its sender, and for those that set the same state.
-- **Test.** The story of the same name as this file.
+- **Test.** `delayed_events_go_out_in_order_after_a_restart`.

@@ -4,4 +4,4 @@
 - **How it showed.** Nobody joined `join_rooms`.
 - **Cause.** Any name in a bridge's namespace was skipped.
 - **Fix.** Only accounts that a bridge registers are skipped. It cannot register `@_server`.
-- **Test.** The story of the same name as this file.
+- **Test.** `new_users_join_the_first_rooms_despite_double_puppeting`.

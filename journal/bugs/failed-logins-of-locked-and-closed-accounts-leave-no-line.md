@@ -4,4 +4,4 @@
 - **How it showed.** Those of locked and deactivated accounts were silent.
 - **Cause.** Only a wrong password was logged.
 - **Fix.** Both refusals are logged.
-- **Test.** The story of the same name as this file.
+- **Test.** `failed_logins_of_locked_and_closed_accounts_are_logged`.

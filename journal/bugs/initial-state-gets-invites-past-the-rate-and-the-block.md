@@ -4,4 +4,4 @@
 - **How it showed.** Twenty invites arrived from a user over her rate.
 - **Cause.** Only `invite` was admitted.
 - **Fix.** Both lists are admitted together.
-- **Test.** The story of the same name as this file.
+- **Test.** `invites_in_initial_state_obey_the_rate_and_the_block`.

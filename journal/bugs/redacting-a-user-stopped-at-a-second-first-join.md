@@ -8,4 +8,4 @@
 
 **The fix.** It goes on to its limit or to the oldest row, so it may read the whole room.
 
-**Test.** The story `redacting-a-user-stops-at-a-second-first-join`.
+**Test.** `redacting_a_user_goes_past_a_second_first_join`.
