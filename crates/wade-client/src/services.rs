@@ -155,6 +155,9 @@ impl Services {
             aliases: aliases.clone(),
         };
         wade_tasks::spawn_service("following upgrades", upgrades.follow());
+        let successors = Successors::new(rooms.clone(), account_data.clone());
+        let late_joins = successors.clone().follow_late_joins(remote.clone());
+        wade_tasks::spawn_service("following late joins", late_joins);
         let sessions = Sessions::new(
             store.clone(),
             encryption.device_lists.clone(),
@@ -230,7 +233,7 @@ impl Services {
             device_lists: encryption.device_lists,
             to_device: encryption.to_device,
             openid_tokens,
-            successors: Successors::new(rooms.clone(), account_data.clone()),
+            successors,
             user_directory: UserDirectory::new(rooms.clone()),
             notices,
             push_rules: PushRules::new(account_data.clone()),

@@ -330,7 +330,7 @@ impl Inbox {
             let Some(event) = event.filter(|event| ends(event, &standing.event, pusher)) else {
                 continue;
             };
-            let known = standing.replaces.as_deref();
+            let known = standing.replaces.as_deref().or(Some(standing.event.id()));
             let is_news = |present: Option<&_>| follows(&event, known, present);
             self.rooms.record_outside_if(is_news, &event, Vec::new(), Vec::new()).await?;
             return Ok(Some(event.id().to_owned()));
@@ -343,9 +343,14 @@ impl Inbox {
 /// could as well take the invite back. A knock's ID is known only to those who are in the room.
 fn ends(event: &Verified, standing: &wade_graph::Pdu, pusher: Option<&ServerName>) -> bool {
     let inviters = standing.sender().server_name();
-    matches!(event.membership(), Some(Membership::Leave | Membership::Ban))
-        && event.auth_events().iter().any(|cited| cited == standing.id())
-        && (standing.membership() == Some(Membership::Knock)
-            || event.sender().server_name() == inviters
-            || pusher == Some(inviters))
+    let is_inviters_word = event.sender().server_name() == inviters || pusher == Some(inviters);
+    let cites_it = event.auth_events().iter().any(|cited| cited == standing.id());
+    match event.membership() {
+        Some(Membership::Leave | Membership::Ban) if cites_it => {
+            is_inviters_word || standing.membership() == Some(Membership::Knock)
+        }
+        // It is no ancestor of the invite, and a ban wins against an invite that it has crossed.
+        Some(Membership::Ban) => is_inviters_word && event.depth() >= standing.depth(),
+        _ => false,
+    }
 }

@@ -14,6 +14,9 @@ const PARTIAL_STATE: &str = "ORG.MATRIX.MSC3895_UNABLE_DUE_TO_PARTIAL_STATE";
 /// How long a newcomer's first request waits for its join to reach us.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// How long somebody who wants to be let in waits for us to catch up, before they are sent elsewhere.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// Whatever stops a request, on its way to being a [`MatrixError`].
 pub(crate) struct Denial(MatrixError);
 
@@ -151,6 +154,21 @@ pub(crate) fn not_a_member() -> Denial {
 
 pub(crate) fn still_joining() -> Denial {
     MatrixError::not_found("This server is still joining the room").into()
+}
+
+/// Whether `room` has caught up after a start or a lost disk, or does so soon. Until then it may lack a ban.
+pub(crate) async fn catches_up(room: &Room) -> bool {
+    room.caught_up().await;
+    time::timeout(CATCH_UP_TIMEOUT, room.until(|status| status.catching_up.is_none())).await.is_ok()
+}
+
+/// The 404 sends the applicant to their next resident.
+pub(crate) async fn require_caught_up(room: &Room) -> Result<()> {
+    if catches_up(room).await {
+        Ok(())
+    } else {
+        Err(MatrixError::not_found("This server is still catching up with the room").into())
+    }
 }
 
 /// A room that `server` may enter or leave through us. The 404 sends it to its next resident.

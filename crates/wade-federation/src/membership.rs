@@ -29,7 +29,7 @@ use ruma::{
     api::federation::query::{get_profile_information, get_room_information},
     profile::ProfileFieldName,
 };
-use tokio::sync::broadcast;
+use tokio::sync::{Mutex, broadcast, mpsc};
 use wade_delivery::inbound::joins::Joins;
 use wade_graph::{Identity, Pdu};
 use wade_limits::sizes;
@@ -40,7 +40,7 @@ use wade_resync::{
     peer_client::PeerClients,
 };
 use wade_rooms::{MembershipRecord, Room, RoomLocks, Rooms};
-use wade_store::Store;
+use wade_store::{Store, joins::BegunJoin};
 
 pub use self::{backfill::Backfill, excerpts::Existence, leave::Leaving};
 use self::{
@@ -62,6 +62,7 @@ pub struct Remote {
     /// rejection takes its turn among them.
     entries: RoomLocks,
     refusals: join::Refusals,
+    late_joins: (mpsc::UnboundedSender<BegunJoin>, Arc<Mutex<mpsc::UnboundedReceiver<BegunJoin>>>),
     backfills: RoomLocks,
     /// Told of each room whose join's feed has added history.
     fed: broadcast::Sender<OwnedRoomId>,
@@ -95,6 +96,7 @@ impl Remote {
         joins: Joins,
         rejoin_after: Duration,
     ) -> Self {
+        let (late_sender, late_receiver) = mpsc::unbounded_channel();
         let backfills = RoomLocks::default();
         let (silent, unfillable) = (Recent::new(), Recent::new());
         Self {
@@ -106,6 +108,7 @@ impl Remote {
             joins,
             entries: RoomLocks::default(),
             refusals: join::Refusals::new(),
+            late_joins: (late_sender, Mutex::new(late_receiver).into()),
             backfills,
             fed: broadcast::Sender::new(backfill::MOST_FED_AT_ONCE),
             stuck: StuckGaps::new(),

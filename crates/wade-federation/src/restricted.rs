@@ -1,15 +1,16 @@
 //! Vouching for a join to a room that is restricted to the members of others.
 
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use ruma::{
-    CanonicalJsonObject, OwnedRoomId, OwnedUserId, ServerName, UserId, api::error::ErrorCode,
-    events::StateEventType,
+    CanonicalJsonObject, OwnedRoomId, OwnedUserId, RoomId, ServerName, UserId,
+    api::error::ErrorCode, events::StateEventType,
 };
 use serde_json::Value;
 use wade_graph::{AuthEvents, Graph, Membership, Prefix, Slot};
 use wade_http::MatrixError;
 use wade_rooms::{Room, Rooms, View};
 
-use crate::gate::Result;
+use crate::gate::{Result, catches_up};
 
 /// The field of a join that names the member on whose authority it is made.
 pub const AUTHORISER: &str = "join_authorised_via_users_server";
@@ -44,13 +45,9 @@ pub(super) async fn entitlement(rooms: &Rooms, room: &Room, user: &UserId) -> Re
         return Ok(Entitlement::NotOursToDecide);
     };
     let mut is_certain = true;
-    for id in allowed {
-        // A membership in a partial state may be false, and our word cannot be taken back.
-        let is_current = |room: &Room| {
-            let status = room.status();
-            status.local_members > 0 && !status.state.is_partial()
-        };
-        let Some(other) = rooms.get(&id).filter(is_current) else {
+    let mut others = FuturesUnordered::from_iter(allowed.iter().map(|id| current(rooms, id)));
+    while let Some(other) = others.next().await {
+        let Some(other) = other else {
             is_certain = false;
             continue;
         };
@@ -67,6 +64,14 @@ pub(super) async fn entitlement(rooms: &Rooms, room: &Room, user: &UserId) -> Re
         MatrixError::bad_request(ErrorCode::UnableToAuthorizeJoin, why)
     }
     .into())
+}
+
+/// A membership in a partial or an old state may be false, and our word cannot be taken back.
+async fn current(rooms: &Rooms, id: &RoomId) -> Option<Room> {
+    let room = rooms.get(id)?;
+    let has_caught_up = catches_up(&room).await;
+    let status = room.status();
+    (has_caught_up && status.local_members > 0 && !status.state.is_partial()).then_some(room)
 }
 
 /// `None` if no restriction applies to `user`.

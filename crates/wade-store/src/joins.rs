@@ -18,6 +18,13 @@ pub struct BegunJoin {
     pub content: CanonicalJsonObject,
 }
 
+/// An event that a [`BegunJoin`] has sent, and that its resident may have taken.
+#[derive(Clone, Debug)]
+pub struct SentJoin {
+    pub id: OwnedEventId,
+    pub auth_events: Vec<OwnedEventId>,
+}
+
 /// The end of an invite or a knock, which the room has yet to be told of.
 #[derive(Clone, Debug)]
 pub struct UnheardLeave {
@@ -48,6 +55,23 @@ impl Store {
     pub fn join_began(&self, room: &RoomId, user: &UserId) -> Result<Option<StreamPosition>> {
         let sql = "SELECT position FROM begun_joins WHERE room_id = ?1 AND user_id = ?2";
         self.value(sql, params![room, user])
+    }
+
+    /// The servers that `user` named for the join that has not ended, if there is one.
+    pub fn via_of_begun_join(
+        &self,
+        room: &RoomId,
+        user: &UserId,
+    ) -> Result<Option<Vec<OwnedServerName>>> {
+        let sql = "SELECT via FROM begun_joins WHERE room_id = ?1 AND user_id = ?2";
+        Ok(self.value(sql, params![room, user])?.map(|Packed(via)| via))
+    }
+
+    pub fn sent_joins(&self, room: &RoomId, user: &UserId) -> Result<Vec<SentJoin>> {
+        let sql =
+            "SELECT event_id, auth_events FROM sent_joins WHERE room_id = ?1 AND user_id = ?2";
+        let join = |(id, Packed(auth_events))| SentJoin { id, auth_events };
+        Ok(self.rows(sql, params![room, user])?.into_iter().map(join).collect())
     }
 
     pub fn has_abandoned_joins(&self, room: &RoomId, user: &UserId) -> Result<bool> {
@@ -93,10 +117,22 @@ impl Batch {
         );
     }
 
+    pub fn add_sent_join(&mut self, room: &RoomId, user: &UserId, join: SentJoin) {
+        self.push(
+            "INSERT INTO sent_joins VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO NOTHING",
+            params![room, user, join.id, Packed(join.auth_events)],
+        );
+    }
+
     /// Does nothing if the user has begun another join since the one that `began`.
     pub fn end_join(&mut self, room: &RoomId, user: &UserId, began: StreamPosition) {
         let sql = "DELETE FROM begun_joins WHERE room_id = ?1 AND user_id = ?2 AND position = ?3";
         self.push(sql, params![room, user, began]);
+        self.push(
+            "DELETE FROM sent_joins WHERE room_id = ?1 AND user_id = ?2
+             AND NOT EXISTS (SELECT 1 FROM begun_joins WHERE room_id = ?1 AND user_id = ?2)",
+            params![room, user],
+        );
     }
 
     /// Gives up the joins of `user` that we signed between two dates.

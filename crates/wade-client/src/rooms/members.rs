@@ -34,8 +34,7 @@ pub(crate) async fn join(
     let (room_id, via) = aliases
         .locate(Enquirer::user(&*session.user_id), request.room_id_or_alias, request.via)
         .await?;
-    memberships.join(&room_id, &session.user_id, via, own_content(&incoming)?).await?;
-    successors.carry_over(&session.user_id, &room_id).await;
+    successors.join(memberships, &room_id, &session.user_id, via, own_content(&incoming)?).await?;
     Ok(join::Response::new(room_id))
 }
 
@@ -45,10 +44,8 @@ pub(crate) async fn join_by_id(
     request: join_by_id::Request,
     incoming: Incoming,
 ) -> Result<join_by_id::Response> {
-    memberships
-        .join(&request.room_id, &session.user_id, Vec::new(), own_content(&incoming)?)
-        .await?;
-    successors.carry_over(&session.user_id, &request.room_id).await;
+    let content = own_content(&incoming)?;
+    successors.join(memberships, &request.room_id, &session.user_id, Vec::new(), content).await?;
     Ok(join_by_id::Response::new(request.room_id))
 }
 

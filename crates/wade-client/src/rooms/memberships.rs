@@ -176,7 +176,8 @@ impl Memberships {
             self.state_wait.until_caught_up(&room).await?;
             self.state_wait.recognize(&room, user).await?;
         }
-        let is_knocking = self.remote.is_knocking(id, user).await?;
+        let is_entering =
+            self.remote.is_knocking(id, user).await? || self.remote.is_joining(id, user).await?;
         let record = self.record(id, user).await?;
         let content = texts([("reason", reason)]);
         let room = match record.map(|it| (it.membership, it.outside)) {
@@ -184,7 +185,7 @@ impl Memberships {
             Some((Membership::Invite | Membership::Knock, outside)) => {
                 self.rooms.get(id).filter(|room| is_resident(room) && outside.is_none())
             }
-            _ if is_knocking => None,
+            _ if is_entering => None,
             Some((Membership::Leave | Membership::Ban, _)) => return Ok(()),
             None => return Err(not_in_room()),
         };

@@ -4,19 +4,20 @@
 use std::sync::Arc;
 
 use ruma::{
-    OwnedRoomId, RoomId, UserId,
+    CanonicalJsonObject, OwnedRoomId, OwnedServerName, RoomId, UserId,
     events::{GlobalAccountDataEventType, RoomAccountDataEventType, StateEventType},
     push::{PushCondition, Ruleset},
 };
 use serde_json::{Map, Value};
 use tokio::sync::OwnedSemaphorePermit;
 use wade_account_data::{AccountData, Key};
+use wade_federation::Remote;
 use wade_http::Result;
 use wade_push::PushRules;
 use wade_rooms::{Room, Rooms};
-use wade_tasks::Turns;
+use wade_tasks::{Turns, joined, spawn};
 
-use super::{predecessor, state_content};
+use super::{Memberships, predecessor, state_content};
 
 #[derive(Clone)]
 pub(crate) struct Successors {
@@ -35,6 +36,31 @@ impl Successors {
     pub(super) async fn claim(&self, old: &Room) -> Result<(Option<Room>, OwnedSemaphorePermit)> {
         let turn = self.upgrading.take(old.id().to_owned()).await;
         Ok((successor_of(&self.rooms, old).await?, turn))
+    }
+
+    /// A join with all that follows it, even if its client hangs up.
+    pub(super) async fn join(
+        self,
+        memberships: Memberships,
+        room: &RoomId,
+        user: &UserId,
+        via: Vec<OwnedServerName>,
+        content: CanonicalJsonObject,
+    ) -> Result<()> {
+        let (room, user) = (room.to_owned(), user.to_owned());
+        joined(spawn(async move {
+            memberships.join(&room, &user, via, content).await?;
+            self.carry_over(&user, &room).await;
+            Ok(())
+        }))
+        .await
+    }
+
+    /// Looks after the joins that a crash or a lost answer cut short.
+    pub(crate) async fn follow_late_joins(self, remote: Remote) {
+        while let Some(join) = remote.next_late_join().await {
+            self.carry_over(&join.user, &join.room).await;
+        }
     }
 
     /// To be called once `user` has entered the room. That stands, even if this fails.

@@ -29,7 +29,7 @@ use wade_rooms::{Room, Rooms};
 
 use super::{
     EntryRates, Streams,
-    gate::{Denial, Result, as_resident, record_request, still_joining},
+    gate::{Denial, Result, as_resident, record_request, require_caught_up, still_joining},
     key_hints::{Applicant, KeyHintCache, is_open_to_all},
     offer::Offer,
     peer::Peer,
@@ -165,6 +165,14 @@ impl Resident {
         as_resident(&self.rooms, room, origin)
     }
 
+    /// A server that is in the room may be asking for our heads, or joining again after a loss of its
+    /// own, and we may need it in order to catch up.
+    async fn catch_up_before_letting_in(&self, room: &RoomId, origin: &ServerName) -> Result<()> {
+        let room = as_resident(&self.rooms, room, origin)?;
+        let is_in = room.watch().borrow().destinations.contains(origin);
+        if is_in { Ok(()) } else { require_caught_up(&room).await }
+    }
+
     /// Our resident may have hidden a ban from us, and what a new server reads cannot be taken back.
     async fn hear_witnesses_before_letting_in(
         &self,
@@ -185,6 +193,7 @@ impl Resident {
         request: &make_join::Request,
     ) -> Result<fast_join::Offer> {
         let (user, us) = (&request.user_id, &self.identity.server_name);
+        self.catch_up_before_letting_in(&request.room_id, origin).await?;
         let room = self.room_for(origin, &request.room_id, user)?;
         // A server without our extensions asks for a template to learn our heads.
         record_request(&self.rooms, room.id(), origin).await;
@@ -214,6 +223,9 @@ impl Resident {
 
     /// Checks a user's own change of membership, saves it, and queues it for the rest of the room.
     async fn admit(&self, offer: Offer<'_>, json: &RawValue) -> Result<(Room, Arc<Event>)> {
+        if offer.membership != Membership::Leave {
+            self.catch_up_before_letting_in(offer.room, offer.origin).await?;
+        }
         let room = as_resident(&self.rooms, offer.room, offer.origin)?;
         let way = WayIn::new(Route::Handshake, &room, offer.origin);
         let is_join = offer.membership == Membership::Join;
@@ -223,6 +235,10 @@ impl Resident {
         let mut event = offer.parse(room.version(), json)?;
         if event.target != event.sender {
             return Err(MatrixError::bad_json("The event is not about its sender").into());
+        }
+        let user = event.sender.clone();
+        if is_join && !room.read(move |view| view.is_joined(&user)).await? {
+            require_caught_up(&room).await?;
         }
         if let Some(authoriser) = event.content.get(AUTHORISER).filter(|_| is_join) {
             let authoriser = authoriser.as_str().and_then(|user| <&UserId>::try_from(user).ok());

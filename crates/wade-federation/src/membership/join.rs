@@ -33,7 +33,10 @@ use wade_resync::{
     large_answer::Spooled,
 };
 use wade_rooms::{Error, JoinAnswer, Members, MembershipRecord, Room, View};
-use wade_store::{joins::BegunJoin, rooms::Mark};
+use wade_store::{
+    joins::{BegunJoin, SentJoin},
+    rooms::Mark,
+};
 use wade_tasks::{joined, spawn};
 
 pub(super) use self::handover::Refusals;
@@ -157,7 +160,9 @@ impl Remote {
         let (began, was_sent) = (self.begin_join(&join).await?, AtomicBool::new(false));
         let since = MilliSecondsSinceUnixEpoch::now();
         let outcome = match self.last_departure(&join.room, &join.user).await {
-            Ok(known) => self.shake_hands(&join, known, || was_sent.store(true, Relaxed)).await,
+            Ok(known) => {
+                self.shake_hands(&join, known, &[], || was_sent.store(true, Relaxed)).await
+            }
             Err(failure) => Err(failure),
         };
         let failure = outcome.as_ref().err().filter(|_| was_sent.into_inner());
@@ -181,11 +186,12 @@ impl Remote {
     }
 
     /// The caller has noted that the join is under way, and that it follows the user's `departure`.
-    /// Any later one ends it.
+    /// Any later one ends it, and so does a kick that has followed one of its `earlier` events.
     async fn shake_hands(
         &self,
         join: &BegunJoin,
         departure: Departure,
+        earlier: &[SentJoin],
         on_sending: impl Fn(),
     ) -> Result<()> {
         self.rooms.check_not_blocked(&join.room).await?;
@@ -208,10 +214,13 @@ impl Remote {
         let asked = Instant::now();
         let conclude = |sent| self.enter(sent, &via, asked, departure);
         let on_sending = &on_sending;
-        let send_one = |signed| async move {
-            if self.has_left_since(&join.room, &join.user, departure).await? {
+        let send_one = |signed: Signed| async move {
+            if self.has_left_since(&join.room, &join.user, departure).await?
+                || self.may_undo_a_kick(&signed, earlier).await?
+            {
                 return Err(refusal(HAS_LEFT));
             }
+            self.note_as_sent(&signed.event).await?;
             on_sending();
             self.send_join(signed, flow).await
         };

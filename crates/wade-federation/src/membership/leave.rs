@@ -50,7 +50,7 @@ fn named_servers(room: &RoomId, outside: &Outside) -> Vec<OwnedServerName> {
 
 impl Remote {
     /// Ends the user's invite or knock, and any knock or join that is under way. The room is told
-    /// through one of `via`, the servers of the knock, the inviter's, or one that the invite names.
+    /// through one of `via`, the servers of the knock or the join, the inviter's, or one that the invite names.
     /// If none will listen it ends here all the same, and the room is told later: an invite from a
     /// dead or spiteful server must not stay for ever.
     pub async fn leave(
@@ -76,6 +76,7 @@ impl Remote {
         let mut via = via.to_vec();
         via.extend(open.and_then(|it| it.outside.clone()).into_iter().flat_map(|it| it.via));
         via.extend(knocks.iter().flat_map(|knock| knock.via.clone()));
+        via.extend(self.via_of_begun_join(&wish.room, &wish.user).await?.unwrap_or_default());
         let mut via = self.servers_for(wish, &via).await?;
         let outside = open.and_then(|it| it.outside.as_ref());
         via.extend(outside.into_iter().flat_map(|it| named_servers(&wish.room, it)));

@@ -38,6 +38,7 @@ const BY_ID: &[&str] = &[
     "DELETE FROM receipts WHERE room_id = ?1",
     "DELETE FROM refused_events WHERE room_id = ?1",
     "DELETE FROM stripped WHERE room_id = ?1",
+    "DELETE FROM sent_joins WHERE room_id = ?1",
     "DELETE FROM unheard_leaves WHERE room_id = ?1",
     // A mark names rows and state nodes, which would be another room's if this one is joined again.
     "UPDATE memberships SET departure = NULL WHERE room_id = ?1",

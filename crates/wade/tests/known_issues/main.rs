@@ -72,6 +72,13 @@ known_issues! { scripted_peers:
         => "the room with the keyless event stays partial",
 }
 
+known_issues! { stale_invites:
+    a_ban_ends_an_invite_though_the_inviter_has_left
+        => "his sync still has the invite",
+    a_refusal_ends_a_knock_despite_a_failed_invite
+        => "but his sync has 'invite'",
+}
+
 known_issues! { backlogs:
     a_send_after_a_restart_waits_for_a_plain_peers_backlog
         => "the first send waited for the backlog",
@@ -116,8 +123,6 @@ known_issues! { everyday_use:
         => "s client still has",
     a_message_after_synapses_purge_arrives
         => "four minutes after the link is back Sam",
-    a_founder_returns_after_the_join_rule_has_changed
-        => "and the last got",
     a_room_gets_full_state_though_its_synapse_resident_leaves
         => "both servers are up",
     a_denied_servers_words_reach_no_user
@@ -221,6 +226,12 @@ fixed! { delivery:
 }
 
 fixed! { joins:
+    a_founder_returns_after_the_join_rule_has_changed,
+    a_join_that_ends_late_keeps_the_settings_of_an_upgraded_room,
+    a_join_that_is_made_again_undoes_no_kick,
+    a_leave_ends_a_failed_join,
+    a_restarted_server_vouches_for_nobody_whom_the_space_has_banned,
+    a_restored_server_lets_no_banned_user_in,
     a_join_beside_a_ban_is_answered,
     a_second_join_does_not_wait_for_its_ancestors,
     a_message_after_a_second_return_follows_its_senders_last,
@@ -295,6 +306,7 @@ fixed! { moderation:
 }
 
 fixed! { invites:
+    a_ban_ends_two_invites_that_crossed,
     a_rejection_outlasts_a_member_that_has_yet_to_hear_of_the_invite,
     a_rejection_reaches_the_room_though_the_inviter_has_left,
     an_invite_is_withdrawn_while_a_left_room_still_resyncs,

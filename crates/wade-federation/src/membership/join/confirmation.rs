@@ -121,8 +121,8 @@ impl Remote {
             if let Err(failure) = outcome {
                 tracing::warn!(room = %room.id(), "our join stays in doubt: {failure}");
             }
-            let is_urgent =
-                (is_partial || !deniers.is_empty()) && began.elapsed() < WATCH * timeout;
+            let is_in_doubt = is_partial || confirmers == 0 || !deniers.is_empty();
+            let is_urgent = is_in_doubt && denied_for.unwrap_or(began.elapsed()) < WATCH * timeout;
             let longest = if is_urgent { timeout / 4 } else { LONGEST_PAUSE };
             pause = Backoff::new(Duration::ZERO, longest).after(pause);
         }

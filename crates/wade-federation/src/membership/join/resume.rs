@@ -7,20 +7,31 @@
 
 use std::time::Duration;
 
-use ruma::{MilliSecondsSinceUnixEpoch, UInt};
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedServerName, RoomId, UInt, UserId};
 use tokio::time;
-use wade_graph::{Draft, Membership, Slot};
-use wade_resync::failure::{Failure, Result};
+use wade_graph::{Draft, Membership, Pdu, Slot};
+use wade_resync::failure::{Failure, RemoteError, Result};
 use wade_rooms::MembershipRecord;
-use wade_store::{Batch, Store, StreamPosition, joins::BegunJoin};
+use wade_store::{
+    Batch, Store, StreamPosition,
+    joins::{BegunJoin, SentJoin},
+};
 use wade_tasks::{Backoff, spawn_worker};
 
 use super::{Departure, is_overtaken};
-use crate::membership::{Remote, content_of, handshake::may_pass};
+use crate::{
+    AUTHORISER,
+    membership::{
+        Remote, content_of,
+        handshake::{Signed, may_pass},
+    },
+};
 
 /// With these pauses the attempts span about an hour.
 const BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_hours(1));
 const ATTEMPTS: u32 = 13;
+/// The power levels and the join rule.
+const SETTINGS_CITED: usize = 2;
 
 impl Remote {
     pub(crate) async fn resume_joins(&self) -> wade_store::Result<()> {
@@ -28,6 +39,25 @@ impl Remote {
             self.finish_later(join, began, Some(MilliSecondsSinceUnixEpoch(UInt::MIN)));
         }
         Ok(())
+    }
+
+    /// Whether a join of `user` is under way, or will be made again.
+    pub async fn is_joining(&self, room: &RoomId, user: &UserId) -> Result<bool, RemoteError> {
+        Ok(self.via_of_begun_join(room, user).await?.is_some())
+    }
+
+    pub(in crate::membership) async fn via_of_begun_join(
+        &self,
+        room: &RoomId,
+        user: &UserId,
+    ) -> Result<Option<Vec<OwnedServerName>>> {
+        let (room, user) = (room.to_owned(), user.to_owned());
+        Ok(self.store.read(move |store| store.via_of_begun_join(&room, &user)).await?)
+    }
+
+    /// Waits for a join that has put its user in after their request had ended. For one caller only.
+    pub async fn next_late_join(&self) -> Option<BegunJoin> {
+        self.late_joins.1.lock().await.recv().await
     }
 
     /// `asked_at` is `None` for a member's join that is only made again.
@@ -41,7 +71,11 @@ impl Remote {
         spawn_worker("unfinished join", async move {
             let finish = async {
                 remote.resume(join.clone(), began, asked_at).await?;
-                if asked_at.is_some() { remote.renew_profile(&join).await } else { Ok(()) }
+                if asked_at.is_none() || !remote.is_in(&join).await? {
+                    return Ok(());
+                }
+                remote.late_joins.0.send(join.clone()).expect("the receiver is kept beside it");
+                remote.renew_profile(&join).await
             };
             if let Err(failure) = finish.await {
                 let BegunJoin { room, user, .. } = join;
@@ -69,7 +103,9 @@ impl Remote {
                 tracing::debug!(room = %join.room, user = %join.user, "an unfinished join was overtaken");
                 return Ok(());
             }
-            let outcome = self.shake_hands(&join, departure, || ()).await;
+            let (room, user) = (join.room.clone(), join.user.clone());
+            let earlier = self.store.read(move |store| store.sent_joins(&room, &user)).await?;
+            let outcome = self.shake_hands(&join, departure, &earlier, || ()).await;
             match pauses.next().filter(|_| outcome.as_ref().is_err_and(may_pass)) {
                 Some(pause) => {
                     drop(under_way);
@@ -84,6 +120,35 @@ impl Remote {
                 }
             }
         }
+    }
+
+    pub(super) async fn note_as_sent(&self, join: &Pdu) -> Result<()> {
+        let sent = SentJoin { id: join.id().to_owned(), auth_events: join.auth_events().to_vec() };
+        let mut batch = Batch::default();
+        batch.add_sent_join(join.room_id(), join.sender(), sent);
+        Ok(self.store.commit(batch).await.map(drop)?)
+    }
+
+    /// Whether a join that is made again cites a member event of its user that has come since the `earlier`
+    /// ones. We cannot fetch that from outside, but we know how many other events a join cites.
+    pub(super) async fn may_undo_a_kick(
+        &self,
+        join: &Signed,
+        earlier: &[SentJoin],
+    ) -> Result<bool> {
+        if earlier.is_empty() {
+            return Ok(false);
+        }
+        let (Signed { event, version, .. }, cited) = (join, join.event.auth_events());
+        let cites_create = !version.rules().authorization.room_create_event_id_as_room_id;
+        let cites_authoriser = content_of(event).contains_key(AUTHORISER);
+        let others = SETTINGS_CITED + usize::from(cites_create) + usize::from(cites_authoriser);
+        let recorded = self.record(event.room_id(), event.sender()).await?;
+        let is_known = recorded.and_then(|it| it.event_id).is_some_and(|id| cited.contains(&id))
+            || earlier.iter().any(|sent| {
+                cited.contains(&sent.id) || cited.iter().all(|id| sent.auth_events.contains(id))
+            });
+        Ok(cited.len() > others && !is_known)
     }
 
     /// A change of profile goes only to the rooms that the user is in by then.

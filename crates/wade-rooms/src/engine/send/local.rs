@@ -205,9 +205,13 @@ impl Engine {
         let slots = self.slots_to_cite(draft)?;
         let actual = self.auth_events_in(mode.knowing(source), &slots)?;
 
-        let older = self.without_unchecked_auth(draft, &actual)?;
-        // A template also tells its user's server which membership we count, so it has the true one.
+        // A template also tells its user's server which membership and settings we count, so it has the true ones.
         let is_template = draft.sender.server_name() != self.identity.server_name;
+        let older = if is_template && !self.supplied.awaits_witnesses() {
+            actual.clone()
+        } else {
+            self.without_unchecked_auth(draft, &actual)?
+        };
         let mut cited =
             self.without_unconfirmed_auth(&older, draft.slot().filter(|_| is_template))?;
         let (state, us) = (self.current.state(), &self.identity.server_name);

@@ -153,7 +153,27 @@ async fn restrict(Scene { room, hub, other, home, .. }: &Scene) {
     hub.user.set_state(room, "m.room.join_rules", rule).await;
 }
 
-/// The hub sets the join aside with the ban of its authoriser, but would authorise another itself.
+/// The join cites the present rule, and not the public one that the room had when its resident joined.
+#[tokio::test]
+async fn a_user_whose_authoriser_was_banned_meanwhile_is_out_at_home_too() {
+    let scene @ Scene { room, hub, other, home, .. } = &Scene::new(Speaks::Wade).await;
+    restrict(scene).await;
+    promote(&hub.user, room, &other.user.id).await;
+    converge(&other.user, &hub.user, room).await;
+    [other, home].into_iter().for_each(|far| hub.cut_off_from(far));
+    hub.user.act(room, "ban", &other.user).await.ok();
+    home.user.join(room, other.name()).await;
+
+    [hub, other, home].into_iter().for_each(|member| member.gate.release());
+
+    let is_out = async || {
+        let rooms = home.user.get("/joined_rooms").await.ok();
+        (!rooms["joined_rooms"].as_array().unwrap().contains(&json!(room))).then_some(())
+    };
+    eventually("they are out", is_out).await;
+}
+
+/// The hub sets the join aside with the ban of its inviter, but would authorise another itself.
 #[tokio::test]
 async fn a_user_whose_join_was_set_aside_joins_again_if_the_room_would_let_them() {
     let scene @ Scene { room, hub, other, home, .. } = &Scene::new(Speaks::Wade).await;
@@ -162,6 +182,7 @@ async fn a_user_whose_join_was_set_aside_joins_again_if_the_room_would_let_them(
     converge(&other.user, &hub.user, room).await;
     [other, home].into_iter().for_each(|far| hub.cut_off_from(far));
     hub.user.act(room, "ban", &other.user).await.ok();
+    other.user.act(room, "invite", &home.user).await.ok();
     home.user.join(room, other.name()).await;
     converge(&home.user, &other.user, room).await;
 
@@ -188,6 +209,7 @@ async fn a_plain_server_that_only_holds_our_join_does_not_outweigh_a_witness_tha
     }
     [other, plain, home].into_iter().for_each(|far| hub.cut_off_from(far));
     hub.user.act(room, "ban", &other.user).await.ok();
+    other.user.act(room, "invite", &home.user).await.ok();
     home.user.join(room, other.name()).await;
     has_membership(&plain.user, room, &home.user, "join").await;
 
@@ -222,6 +244,7 @@ async fn a_user_whose_join_was_set_aside_joins_again_though_the_others_fail_at_f
     for member in [third, fourth] {
         converge(&member.user, &hub.user, room).await;
     }
+    other.user.act(room, "invite", &home.user).await.ok();
     home.user.join(room, other.name()).await;
     converge(&home.user, &other.user, room).await;
 

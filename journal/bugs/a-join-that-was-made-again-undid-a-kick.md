@@ -1,0 +1,11 @@
+# A join that was made again undid a kick
+
+**Found by** a model testing joins under faults.
+
+**How it showed.** A resident took a join whose answer was lost, and the user was kicked. Their server then signed a new join on top of the kick, unasked.
+
+**The cause.** Nothing recorded which joins had been sent, so a template that cited a kick looked like one that cited our first join.
+
+**The fix.** Each join is noted in `sent_joins` before it is sent, which costs a join one more commit. A join that is made again is given up if its template cites a member event that we have never seen. A join that an older build began has no such note, and is made again as before.
+
+**The test.** `a_join_that_is_made_again_undoes_no_kick`.
