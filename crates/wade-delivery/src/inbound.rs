@@ -32,14 +32,14 @@ use wade_keys::{
 use wade_limits::{Address, RateLimiter, RateLimits, strangers};
 use wade_protocol::Extension;
 use wade_resync::peer_client::PeerClients;
-use wade_rooms::{Error, Result, Room, Rooms, Status};
+use wade_rooms::{Error, MembershipRecord, Result, Room, Rooms, Status};
 use wade_store::Store;
 
 pub use self::reminders::{Reminder, Reminders, Sighting};
 use self::{
     admission::Admission, joins::Joins, key_queue::KeyQueue, refusals::Refusals, spool::Spool,
 };
-use crate::outside::{follows, standing};
+use crate::outside::{Revived, follows, revived, standing};
 
 /// Less than senders wait for an answer.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -307,7 +307,7 @@ impl Inbox {
         Ok(report)
     }
 
-    /// Looks for the end of one of our users' invites or knocks, in a room that we are not in.
+    /// Looks for the end of one of our users' invites or knocks, or for an invite's return, in a room that we are not in.
     async fn take_outside(
         &self,
         route: Route,
@@ -322,9 +322,25 @@ impl Inbox {
         let Ok(About { state_key: user }) = serde_json::from_str(pdu.get()) else {
             return Ok(None);
         };
+        let (who, id) = (user.clone(), room.to_owned());
+        let record = self.store.read(move |store| store.membership(&who, &id)).await?;
+        let revived = record.as_ref().and_then(|record| revived(record, pdu, origin));
+        // It outlasts the invite, in case that comes back.
+        let preview =
+            record.and_then(|it| it.outside).map(|it| it.stripped_state).unwrap_or_default();
+        let way = WayIn::outside(route, room, origin);
+        if let Some(Revived { invite, end }) = revived
+            && matches!(route, Route::Transaction)
+            && let Some(invite) = usable(self.peer_clients.verifier.verify_one(&way, invite).await)
+        {
+            let is_unchanged = |present: Option<&MembershipRecord>| {
+                present.is_some_and(|it| it.event_id.as_ref() == Some(&end) && !it.is_forgotten)
+            };
+            self.rooms.record_outside_if(is_unchanged, &invite, preview, Vec::new()).await?;
+            return Ok(Some(invite.id().to_owned()));
+        }
         for standing in standing(&self.store, &self.rooms, &user, room).await? {
             let Some(event) = usable(parse(standing.version, room, pdu)) else { continue };
-            let way = WayIn::outside(route, room, origin);
             let event = usable(self.peer_clients.verifier.verify_one(&way, event).await);
             let pusher = matches!(route, Route::Transaction).then_some(&**origin);
             let Some(event) = event.filter(|event| ends(event, &standing.event, pusher)) else {
@@ -332,7 +348,7 @@ impl Inbox {
             };
             let known = standing.replaces.as_deref().or(Some(standing.event.id()));
             let is_news = |present: Option<&_>| follows(&event, known, present);
-            self.rooms.record_outside_if(is_news, &event, Vec::new(), Vec::new()).await?;
+            self.rooms.record_outside_if(is_news, &event, preview, Vec::new()).await?;
             return Ok(Some(event.id().to_owned()));
         }
         Ok(None)

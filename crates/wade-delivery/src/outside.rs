@@ -1,6 +1,6 @@
 //! Invites and knocks in rooms whose graph we do not follow.
 
-use ruma::{EventId, OwnedEventId, RoomId, UserId};
+use ruma::{EventId, OwnedEventId, RoomId, ServerName, UserId};
 use serde_json::value::RawValue;
 use wade_graph::{Membership, Pdu, RoomVersion, Unverified};
 use wade_rooms::{MembershipRecord, Rooms};
@@ -36,7 +36,31 @@ pub async fn outside_event(
     Ok(record.and_then(|record| parse_as(&record.event_id?, &record.outside?.pdu)))
 }
 
-/// The same for a knock that has not been answered.
+/// An invite whose end has lost in the room's resolution.
+pub(crate) struct Revived {
+    pub(crate) invite: Unverified,
+    pub(crate) end: OwnedEventId,
+}
+
+/// `pdu`, if it is an invite from `origin` that somebody other than its target has ended, as `record` shows.
+pub(crate) fn revived(
+    record: &MembershipRecord,
+    pdu: &RawValue,
+    origin: &ServerName,
+) -> Option<Revived> {
+    let (_, end) = parse_as(record.event_id.as_ref()?, &record.outside.as_ref()?.pdu)?;
+    let is_removal = matches!(record.membership, Membership::Leave | Membership::Ban)
+        && end.target() != Some(end.sender());
+    let cited = end.auth_events().iter().filter(|_| is_removal).find_map(|id| parse_as(id, pdu));
+    let (version, _) = cited.filter(|(_, invite)| {
+        invite.membership() == Some(Membership::Invite)
+            && (invite.room_id(), invite.target()) == (end.room_id(), end.target())
+            && invite.sender().server_name() == origin
+    })?;
+    Some(Revived { invite: Unverified::parse(version, pdu).ok()?, end: end.id().to_owned() })
+}
+
+/// [`outside_event`] for a knock that has not been answered.
 pub fn event_of(knock: &BegunKnock) -> Option<(RoomVersion, Pdu)> {
     parse_as(&knock.id, serde_json::from_str(&knock.pdu).ok()?)
 }

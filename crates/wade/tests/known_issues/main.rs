@@ -79,6 +79,13 @@ known_issues! { stale_invites:
         => "but his sync has 'invite'",
 }
 
+known_issues! { denied_servers:
+    a_ban_counts_though_its_denied_server_has_a_new_key
+        => "after her ban Eve is `join` here",
+    a_server_outside_the_list_counts_in_our_own_room
+        => "has Carol as invite and Dan as None",
+}
+
 known_issues! { backlogs:
     a_send_after_a_restart_waits_for_a_plain_peers_backlog
         => "the first send waited for the backlog",
@@ -286,6 +293,8 @@ fixed! { operating:
     a_message_from_just_before_a_stop_expires_on_time,
     a_redacted_message_that_was_scheduled_leaves_the_disk,
     an_interrupted_migrate_leaves_no_stale_copy,
+    an_import_delivers_the_end_of_an_invite,
+    a_rotation_disowns_no_event_from_a_clock_that_was_ahead,
     the_disk_budget_outlasts_a_lost_connection_during_a_purge,
 }
 
@@ -306,6 +315,9 @@ fixed! { moderation:
 }
 
 fixed! { invites:
+    a_ban_ends_the_invite_that_it_crosses,
+    a_declined_invite_does_not_come_back,
+    an_invite_comes_back_if_its_kick_loses,
     a_ban_ends_two_invites_that_crossed,
     a_rejection_outlasts_a_member_that_has_yet_to_hear_of_the_invite,
     a_rejection_reaches_the_room_though_the_inviter_has_left,

@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use ruma::{OwnedUserId, ServerName, events::StateEventType, serde::Raw};
+use ruma::{OwnedEventId, OwnedUserId, ServerName, events::StateEventType, serde::Raw};
 use wade_graph::{Change, Event, Graph, Membership, Prefix, RoomState, ServerAcl, Slot, State};
 use wade_store::rooms::{Mark, MembershipRecord};
 
-use crate::{Result, cache::ReadCache, engine::Engine};
+use crate::{Outside, Result, cache::ReadCache, engine::Engine};
 
 /// The state as the rest of the server knows it, and what is read from it all the time.
 pub(crate) struct Announced {
@@ -92,15 +92,27 @@ impl Engine {
         Ok(())
     }
 
-    /// Whether `event` is a user's own leave, and they have been shown a later one from outside the graph.
+    /// Whether the target of `event` has been shown a later leave of their own from outside the graph.
     fn has_declined_since(&self, event: &Event) -> Result<bool> {
-        if event.membership() != Some(Membership::Leave) || event.target() != Some(event.sender()) {
+        let Some(user) = event.target().filter(|_| event.membership() != Some(Membership::Join))
+        else {
             return Ok(false);
-        }
-        let record = self.cache().store.membership(event.sender(), event.room_id())?;
+        };
+        let record = self.cache().store.membership(user, event.room_id())?;
         let outside =
             record.filter(|it| it.membership == Membership::Leave).and_then(|it| it.outside);
-        Ok(outside.and_then(|it| it.declined_at) > Some(event.origin_server_ts()))
+        let Some(Outside { pdu, declined_at: Some(declined_at), .. }) = outside else {
+            return Ok(false);
+        };
+        let leave = Raw::<()>::from_json(pdu);
+        let sender: Option<OwnedUserId> = leave.get_field("sender").ok().flatten();
+        let cited: Vec<OwnedEventId> =
+            leave.get_field("auth_events").ok().flatten().unwrap_or_default();
+        Ok(if event.membership() == Some(Membership::Leave) {
+            event.sender() == user && declined_at > event.origin_server_ts()
+        } else {
+            sender.as_deref() == Some(user) && cited.iter().any(|id| id == event.id())
+        })
     }
 
     /// Whether we are out of the room, and have been shown a kick or a ban of the target of `event` that

@@ -116,27 +116,34 @@ impl Engine {
                 }
             }
         }
-        changes.iter().try_for_each(|change| self.pass_on_end_of_invite(change))
+        changes.iter().try_for_each(|change| self.tell_invitee(change))
     }
 
-    /// An invitee's server that is outside the room believes only the inviter's that the invite has ended.
-    fn pass_on_end_of_invite(&mut self, change: &Change) -> Result<()> {
-        let Some((old, new)) = change.old.zip(change.new).filter(|(old, new)| {
-            old.membership == Some(Membership::Invite)
-                && matches!(new.membership, Some(Membership::Leave | Membership::Ban))
-        }) else {
-            return Ok(());
+    /// An invitee's server that is outside the room believes only the inviter's that the invite has ended, or is back.
+    fn tell_invitee(&mut self, change: &Change) -> Result<()> {
+        use Membership::{Ban, Invite, Leave};
+        let Some((old, new)) = change.old.zip(change.new) else { return Ok(()) };
+        let (invite, end) = match old.membership.zip(new.membership) {
+            Some((Invite, Leave | Ban)) => (old.event, new.event),
+            Some((Leave | Ban, Invite)) => (new.event, old.event),
+            _ => return Ok(()),
         };
-        let (invite, end) = (self.buffer.event(old.event)?, self.buffer.event(new.event)?);
-        let (us, theirs) = (&*self.identity.server_name, end.sender().server_name());
-        let is_unaware = |server: &ServerName| {
-            ![us, theirs].contains(&server) && !self.outbox.destinations.contains(server)
+        let (invite, end) = (self.buffer.event(invite)?, self.buffer.event(end)?);
+        let (us, enders) = (&*self.identity.server_name, end.sender().server_name());
+        let follows_invite = end.auth.contains(&invite.index);
+        let news = if new.event == invite.index {
+            // Its end has lost in a resolution.
+            follows_invite.then_some(&invite)
+        } else {
+            // One of ours that follows the invite is on its way there already.
+            (enders != us || !follows_invite).then_some(&end)
         };
-        if invite.sender().server_name() == us
-            && theirs != us
-            && end.target().is_some_and(|user| is_unaware(user.server_name()))
+        if let Some((news, server)) = news.zip(invite.target().map(|user| user.server_name()))
+            && invite.sender().server_name() == us
+            && ![us, enders].contains(&server)
+            && !self.outbox.destinations.contains(server)
         {
-            self.push_out(&end)?;
+            self.push_out_also_to(Some(server), news);
         }
         Ok(())
     }
@@ -232,25 +239,22 @@ impl Engine {
 
     /// Queues an event for everyone who is in the room just before it.
     pub(crate) fn push_out(&mut self, event: &Event) -> Result<()> {
+        self.push_out_also_to(self.server_turned_away_by(event)?, event);
+        Ok(())
+    }
+
+    fn push_out_also_to(&mut self, outsider: Option<&ServerName>, event: &Event) {
         let start = self.outbox.end();
         let end = OutboxIndex(start.0 + 1);
         self.outbox.extent.end = end;
         self.buffer.batch.add_to_outbox(self.buffer.cache.number, start, event.index);
-
-        // A server whose user's invite or knock we end must hear of it, though it is outside.
-        let is_removal = matches!(event.membership(), Some(Membership::Leave | Membership::Ban));
-        let target = event.target().filter(|&target| is_removal && target != event.sender());
-        if let Some(server) = target.map(|target| target.server_name())
-            && !self.outbox.destinations.contains(server)
-            && self.was_expected(event)?
-        {
+        if let Some(server) = outsider.filter(|it| !self.outbox.destinations.contains(it)) {
             self.entitle(server, Span { start, end: Some(end) });
         }
-        Ok(())
     }
 
     /// Queues the `events` that an imported room had not delivered. Each server in `owed` is entitled
-    /// to them from its index on, as far as it was in the room just before each.
+    /// to them from its index on, as far as it was in the room just before each, or is turned away by it.
     pub(crate) fn push_out_backlog(
         &mut self,
         events: &[EventIndex],
@@ -260,12 +264,17 @@ impl Engine {
         for (at, &event) in (self.outbox.end().0..).zip(events) {
             self.buffer.batch.add_to_outbox(self.buffer.cache.number, OutboxIndex(at), event);
             self.outbox.extent.end = OutboxIndex(at + 1);
-            queued.extend(self.buffer.meta(event)?.state_before().map(|state| (at, state)));
+            let turned_away =
+                self.server_turned_away_by(&*self.buffer.event(event)?)?.map(ServerName::to_owned);
+            let before = self.buffer.meta(event)?.state_before();
+            queued.extend(before.map(|state| (at, (state, turned_away))));
         }
         for (server, &first) in owed {
             for run in queued.get(first..).unwrap_or_default().chunk_by(|a, b| a.1 == b.1) {
-                let (start, state) = run[0];
-                if state.known_on(&self.buffer, server)?.joined > 0 {
+                let (start, (state, ref turned_away)) = run[0];
+                if turned_away.as_ref() == Some(server)
+                    || state.known_on(&self.buffer, server)?.joined > 0
+                {
                     let end = Some(OutboxIndex(start + run.len() as u32));
                     self.outbox.destinations.grant(server, Span { start: OutboxIndex(start), end });
                 }
@@ -305,10 +314,16 @@ impl Engine {
         }
     }
 
-    fn was_expected(&self, removal: &Event) -> Result<bool> {
-        let cited = AuthEvents::load(&self.buffer, &removal.auth)?;
-        let previous = removal.slot().and_then(|slot| cited.in_slot(slot)?.membership());
-        Ok(matches!(previous, Some(Membership::Invite | Membership::Knock)))
+    /// The server whose user's invite or knock `event` ends. It must hear of that, though it is outside.
+    fn server_turned_away_by<'a>(&self, event: &'a Event) -> Result<Option<&'a ServerName>> {
+        let is_removal = matches!(event.membership(), Some(Membership::Leave | Membership::Ban));
+        let Some(target) = event.target().filter(|&it| is_removal && it != event.sender()) else {
+            return Ok(None);
+        };
+        let cited = AuthEvents::load(&self.buffer, &event.auth)?;
+        let previous = event.slot().and_then(|slot| cited.in_slot(slot)?.membership());
+        let was_expected = matches!(previous, Some(Membership::Invite | Membership::Knock));
+        Ok(was_expected.then(|| target.server_name()))
     }
 
     /// A peer's list may name a server too long to have a member. PostgreSQL could not index it,

@@ -20,9 +20,9 @@ use crate::tests::{
 const SENDERS: [&str; 7] =
     [FOUNDER, "@ann:hub", "@bea:north", "@Cal É!:hub", "@:south", "@eli:east:8448", "@fay:hub"];
 
-/// Names that ruma and Synapse may not both take for a user's.
+/// Names that ruma and Synapse may not both take for a user's. One with a NUL gets no verdict, since it cannot be stored.
 const ODD_NAMES: [&str; 8] =
-    ["gus:hub", "@gus", "@gus:", "@gus:a_b", "@gus:a..b", "@gus:hub:99999", "@g\0s:hub", ""];
+    ["gus:hub", "@gus", "@gus:", "@gus:a_b", "@gus:a..b", "@gus:hub:99999", "@g\u{1}s:hub", ""];
 
 /// ruma reads the second as the first.
 pub(super) const TWINS: [&str; 2] =
