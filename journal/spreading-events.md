@@ -81,14 +81,12 @@ The debug logs then showed that all of the lost events had got their states, fro
 | Give it to any server that was there by depth and time | Not built. That is the guess which leaked. |
 | Seek it on demand | Built. A Wade server shows its need by asking for the tip. A plain one is asked for it, eight tips a round, and once for each. |
 
-A Wade server's request counts only for the short list. For any stored event, a member could fill an honest author's quota with them.
+For a tip, a request counts only if the server seems to have been there.
 
 ## A message that only came with a page
 
 In the simulator's seed 4002911 a newcomer stored three messages from a page, whose giver then lost its disk. An ancestor was destroyed too, so they never got a state or a row. They were no tips, and
-every request for them was denied for good. A member's request now has the state sought for any message without a row, as for a tip. To do that for estimated rows too would let any member
-have us fetch a state for each message of a long history.
-Seed 4005842 still fails, since there the others ask only by `/backfill`. Newcomers ask each other for pages all the time, so that needs a measurement of its cost first.
+every request for them was denied for good. A member's request for any held message now [has its state sought](bugs/a-message-without-a-state-was-withheld-or-stripped.md), within a rate.
 
 ## Whether it still stands
 

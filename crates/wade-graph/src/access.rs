@@ -9,7 +9,7 @@ use ruma::{
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::{Graph, Membership, Pdu, RoomState};
+use crate::{Graph, Membership, Pdu, RoomState, Slot};
 
 /// From the strictest to the most open.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
@@ -45,6 +45,12 @@ impl HistoryVisibility {
             Some(Membership::Invite) if self == Self::Invited => true,
             _ => self == Self::WorldReadable,
         }
+    }
+}
+
+impl Pdu {
+    pub fn is_server_acl(&self) -> bool {
+        self.slot() == Some(Slot::of(StateEventType::RoomServerAcl))
     }
 }
 

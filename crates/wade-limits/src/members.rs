@@ -71,6 +71,9 @@ pub const PENDING_OVERDRAFT: Quota =
 /// The events that we refuse from one member for want of quota, and whose ancestors we seek all the same.
 pub const REFUSED_AND_SOUGHT: Rate = Rate::each("refused_and_sought", 16, Duration::from_mins(1));
 
+/// The old events of one room whose states we seek because members ask for them. The rest are asked for again.
+pub const OLD_STATES: Rate = Rate::each("old_states", 16, Duration::from_mins(1));
+
 /// Bytes of one room's rejected events from one server, which has this once for its own and once
 /// for those that it passes on. They are stored for good and shown to nobody.
 /// There is no total, since anybody who has many members can fill a room with valid events.

@@ -85,6 +85,8 @@ pub struct Status {
     /// Events before which a peer must [supply](crate::Room::supply_state) the state, each with the
     /// server that it came from.
     pub boundary_events: imbl::OrdMap<OwnedEventId, OwnedServerName>,
+    /// The pending events that have waited for minutes while peers answered, so that what they lack seems lost.
+    pub overdue: imbl::OrdSet<EventHash>,
     pub tips: Tips,
     /// The servers that are yet to be [shown](crate::Room::mark_removal_shown) why they are out.
     pub removed: Arc<BTreeSet<OwnedServerName>>,

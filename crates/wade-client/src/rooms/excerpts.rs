@@ -122,14 +122,20 @@ pub(super) async fn resume(
     remote.backfill_if_near(room, last.id()).await?;
     // Those beside the last need their rows too.
     remote.backfill_if_near(room, earlier.id()).await?;
+    let index = last.index;
+    if room.read(move |view| view.log_entry(index)).await?.is_none() {
+        return Ok(Resumed::InExcerpt(cut));
+    }
+    let would_skip = direction == Direction::Forward && {
+        let beside = remote.excerpt_beside(room, &cut, 1).await?;
+        !beside.events.is_empty() || !beside.lacking.is_empty()
+    };
     room.read(move |view| {
         let now = view.store().latest_moment()?;
         let Some(entry) = view.log_entry(last.index)? else { return Ok(Resumed::InExcerpt(cut)) };
         let at = view.history_index(entry.log_index, now.position)?;
         // News may have cited it. Its row is then not yet where it belongs.
         let is_unplaced = view.is_unplaced(at, &entry)?;
-        let would_skip =
-            direction == Direction::Forward && !view.excerpt_beside(&cut, 1)?.events.is_empty();
         Ok(match is_unplaced || would_skip {
             true => Resumed::InExcerpt(cut),
             false => {

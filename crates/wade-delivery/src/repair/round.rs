@@ -17,6 +17,7 @@ use wade_resync::{
 };
 use wade_rooms::{
     Disclosed, HeadStatus, JoinBoundary, LaggingPeer, LogIndex, Missed, Room, TipCursor, View,
+    is_dummy,
 };
 
 use super::{
@@ -337,7 +338,7 @@ impl Round {
             match self.source(&self.peer).ask(question).await {
                 Ok(_) => held.push(tip.hash()),
                 Err(failure) if failure.denial().is_some() => {
-                    self.room.seek_state_of_tip(tip.index).await?;
+                    self.room.seek_state_before(tip.index).await?;
                 }
                 Err(_) => break,
             }
@@ -352,7 +353,10 @@ impl Round {
             Ok(view.status().awaits_witnesses || view.has_unsettled_guess()?)
         };
         let (mut outcome, mut has_taken_all) = (Outcome::Level, !self.room.read(withholds).await?);
-        let acknowledged = LogIndex::MIN..stretch.start;
+        let dropped = self.dropped_heads(heads, stretch.start).await?;
+        if !dropped.is_empty() {
+            stretch.start = LogIndex::default();
+        }
         for _ in 0..MAX_PAGES {
             let Missed { events, end, has_more } = self.missed(heads, stretch.clone()).await?;
             if !events.is_empty() {
@@ -367,14 +371,53 @@ impl Round {
             }
             stretch.start = end;
         }
-        if outcome != Outcome::Level
-            && acknowledged.end > LogIndex::default()
-            && let Some(first) = self.missed(heads, acknowledged).await?.events.first()
+        // Synapse drops a pushed event whose parents it has purged, but keeps one that it has fetched.
+        if let Some(head) = dropped.iter().find(|head| !is_dummy(head))
+            && self.room.status().is_steady
         {
-            let (room, peer, event) = (self.room.id(), &self.peer, first.id());
-            tracing::warn!(%room, %peer, %event, "a peer keeps lacking what it has acknowledged");
+            let (room, peer, event) = (self.room.id(), &self.peer, head.id());
+            tracing::warn!(%room, %peer, %event, "a peer lacks what it has acknowledged");
+            match self.room.merge_heads().await {
+                Ok(_) | Err(wade_rooms::Error::Unauthorized(_)) => {}
+                Err(error) => return Err(error.into()),
+            }
         }
         Ok(outcome)
+    }
+
+    /// Some of our heads that the peer denies having, though it has `acknowledged` the log up to that row.
+    /// That `theirs` do not lead to one says too little, since it may have hidden or rejected it.
+    async fn dropped_heads(
+        &self,
+        theirs: &[OwnedEventId],
+        acknowledged: LogIndex,
+    ) -> Result<Vec<Disclosed>> {
+        let (peer, theirs) = (self.peer.clone(), theirs.to_vec());
+        let list = move |view: &View| -> Result<_> {
+            let mut unnamed = Vec::new();
+            // A head of theirs that we lack may descend from all of ours.
+            if !view.lacking(theirs.clone())?.is_empty() {
+                return Ok(unnamed);
+            }
+            for &head in &view.status().heads {
+                if view.meta(head)?.log_index.is_some_and(|row| row < acknowledged) {
+                    unnamed.extend(view.readable_copy_for(&peer, view.event(head)?)?);
+                }
+            }
+            unnamed.retain(|head| theirs.iter().all(|id| id != head.id()));
+            unnamed.shuffle(&mut rand::rng());
+            Ok(unnamed)
+        };
+        let mut dropped = Vec::new();
+        for head in self.room.read(list).await?.into_iter().take(MAX_FETCHED_HEADS) {
+            let question = Question::Event(head.id().to_owned(), Copies::Any);
+            match self.source(&self.peer).ask(question).await {
+                Ok(_) => {}
+                Err(failure) if failure.denial().is_some_and(|it| it == 404) => dropped.push(head),
+                Err(_) => break,
+            }
+        }
+        Ok(dropped)
     }
 
     /// The first page of what the peer lacks `within` the log.

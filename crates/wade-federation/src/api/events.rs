@@ -18,7 +18,7 @@ use wade_resync::cross_check::CrossChecks;
 use wade_rooms::{Disclosed, Removal, Room, Rooms, View};
 
 use super::{
-    gate::{Result, check_covered, read_as_member, read_event, read_until_removal},
+    gate::{Denial, Result, check_covered, read_as_member, read_event, read_until_removal},
     peer::Peer,
     read_limiter::{ReadKind, ReadLimiter},
 };
@@ -94,7 +94,7 @@ async fn seek_state_if_owed(
         Ok(view.seeks_state_on_request(&server, &event)?.then_some(event.index))
     };
     match room.read(find).await? {
-        Some(tip) => room.seek_state_of_tip(tip).await,
+        Some(tip) => room.seek_state_before(tip).await,
         None => Ok(()),
     }
 }
@@ -118,13 +118,16 @@ pub(crate) async fn missing_events(
         }
         let theirs = earliest_events.into_iter().chain(latest_events).collect();
         let events = walk_back(view, &parents, theirs, limit)?.into_iter().rev();
-        let events = events.filter(|event| event.depth() >= min_depth.into());
+        // After a purge Synapse names the depth that it kept, and yet drops an event without its parents.
+        let events = events
+            .filter(|it| it.depth() >= min_depth.into() || parents.iter().any(|id| id == it.id()));
         events.filter_map(|event| as_seen_by(view, server, event).transpose()).collect()
     };
     let read = read_until_removal(&rooms, &room_id, &origin, read);
     Ok(missing::Response::new(read_limiter.in_turn(ReadKind::Small, read).await?))
 }
 
+/// A page ends before a message whose state we have yet to learn. If that is its first, the peer is to ask again.
 pub(crate) async fn backfill(
     (rooms, us, read_limiter, mode): (
         Rooms,
@@ -137,19 +140,24 @@ pub(crate) async fn backfill(
 ) -> wade_http::Result<backfill::Response> {
     from.truncate(MAX_EVENTS);
     let read = move |view: &View, server: &_| {
-        let (mut pdus, mut rejected) = (Vec::new(), Vec::new());
+        let (mut pdus, mut rejected, mut stateless) = (Vec::new(), Vec::new(), None);
         let (mut cited, mut lacking) = (BTreeSet::from_iter(from.iter().cloned()), Vec::new());
         for event in walk_back(view, &from, HashSet::new(), limit)? {
             // What a page lacks, the peer takes for lost, and it goes on without.
             if view.is_withheld_for_now(server, &event)? {
                 return Err(wade_rooms::Error::PartialState.into());
             }
+            let copy = as_seen_by(view, server, event.clone())?;
+            if copy.is_none() && view.lacks_state_for(server, &event)? {
+                stateless = Some(event.index);
+                break;
+            }
             if view.meta(event.index)?.is_rejected() {
                 rejected.push(event.id().to_owned());
             }
             cited.remove(event.id());
             cited.extend(event.prev_events().iter().cloned());
-            match as_seen_by(view, server, event.clone())? {
+            match copy {
                 Some(json) => pdus.push(json),
                 None => lacking.push(event.id().to_owned()),
             }
@@ -160,10 +168,18 @@ pub(crate) async fn backfill(
         let lacking = (mode == wade_protocol::ExtensionMode::Extended).then_some(lacking);
         let (origin, origin_server_ts) =
             (us.server_name.clone(), MilliSecondsSinceUnixEpoch::now());
-        Ok(backfill::Response { origin, origin_server_ts, pdus, rejected, lacking })
+        Ok((backfill::Response { origin, origin_server_ts, pdus, rejected, lacking }, stateless))
     };
     let read = read_as_member(&rooms, &room_id, &origin, read);
-    Ok(read_limiter.in_turn(ReadKind::Small, read).await?)
+    let (page, stateless) = read_limiter.in_turn(ReadKind::Small, read).await?;
+    if let Some((room, event)) = rooms.get(&room_id).zip(stateless) {
+        // The answer is the same if the disk is full.
+        room.seek_state_before(event).await.ok();
+        if page.pdus.is_empty() {
+            return Err(Denial::from(wade_rooms::Error::PartialState).into());
+        }
+    }
+    Ok(page)
 }
 
 /// The held events among `from` and their ancestors, the deepest first, never passing one in `seen`.

@@ -117,9 +117,30 @@ impl Remote {
         cut: &Cut,
         limit: usize,
     ) -> Result<Excerpt, RemoteError> {
-        let read = |links: Links| {
-            let cut = cut.clone();
-            room.read(move |view| view.excerpt_before(&cut, &links, limit))
+        let cut = cut.clone();
+        self.completed(room, move |view, links| view.excerpt_before(&cut, links, limit)).await
+    }
+
+    /// See [`View::excerpt_beside`]. If some is still lacking, the next call goes on fetching.
+    pub async fn excerpt_beside(
+        &self,
+        room: &Room,
+        cut: &Cut,
+        limit: usize,
+    ) -> Result<Excerpt, RemoteError> {
+        let cut = cut.clone();
+        self.completed(room, move |view, links| view.excerpt_beside(&cut, links, limit)).await
+    }
+
+    /// What `walk` gives once a few pages of what it lacks have been fetched.
+    async fn completed(
+        &self,
+        room: &Room,
+        walk: impl Fn(&View, &Links) -> wade_rooms::Result<Excerpt> + Clone + Send + 'static,
+    ) -> Result<Excerpt, RemoteError> {
+        let read = move |links: Links| {
+            let walk = walk.clone();
+            room.read(move |view| walk(view, &links))
         };
         let mut links = Links::new();
         for _ in 0..MOST_PAGES {
@@ -142,9 +163,10 @@ impl Remote {
         cut: &Cut,
         limit: usize,
     ) -> Result<Option<Excerpt>, RemoteError> {
-        let place = cut.clone();
-        let beside = room.read(move |view| view.excerpt_beside(&place, limit)).await?;
-        if !beside.events.is_empty() {
+        let beside = self.excerpt_beside(room, cut, limit).await?;
+        if !beside.lacking.is_empty() {
+            return Ok(None);
+        } else if !beside.events.is_empty() {
             return Ok(Some(beside));
         }
         let last = self.excerpt_before(room, cut, STRIDE).await?.events;

@@ -91,7 +91,8 @@ impl StateRequest {
 
     async fn learn(&self) -> Result<Outcome> {
         let Request { event, server, lane, timeout } = &self.request;
-        if self.peer.offer_parents(event).await? {
+        let has_left = self.peer.has_left_since_taking(event).await?;
+        if !has_left && self.peer.offer_parents(event).await? {
             return Ok(Outcome::GaveParents);
         }
         let mut accounts = Accounts::new();
@@ -105,7 +106,16 @@ impl StateRequest {
             }
             accounts = answers;
         }
-        match self.peer.learn_state(event, &self.precedent, *timeout).await? {
+        let mut learned = self.peer.learn_state(event, &self.precedent, *timeout).await;
+        if has_left && learned.as_ref().is_err_and(|it| it.denial().is_some()) {
+            match self.peer.state_by_repeating(event, *timeout).await {
+                Ok(state) => learned = Ok(Ok(state)),
+                Err(failure) => {
+                    tracing::debug!(%event, "sending it again gave no state: {failure}")
+                }
+            }
+        }
+        match learned? {
             Ok(state) => {
                 Ok(match self.supply(vec![(event.clone(), state)], &accounts).await?.is_empty() {
                     true => Outcome::Supplied,

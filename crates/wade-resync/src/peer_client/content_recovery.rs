@@ -17,11 +17,11 @@ use tokio::time::{self, Instant};
 use wade_graph::{Body, EventHash, Graph, Prefix, Slot, Verified};
 use wade_keys::{Route, verify::usable};
 use wade_limits::{members, strangers};
-use wade_rooms::{Rooms, View};
+use wade_rooms::{RoomLocks, Rooms, View};
 use wade_store::{Batch, Store, parked::Ticket};
 use wade_tasks::{Backoff, spawn_worker};
 
-use super::{Copies, PeerClient, PeerClients, Question};
+use super::{Copies, PeerClient, PeerClients, Question, stripped_state::is_settled_by_its_author};
 use crate::{
     failure::Result,
     waiting_quota::{HAS_A_PLACE_FOR, WaitingQuota},
@@ -49,6 +49,7 @@ pub(super) struct Recoveries {
     silent: Arc<Cache<OwnedServerName, Instant>>,
     /// The rooms that have an [`overflow`], and whether it has grown since its last round began.
     overflows: Arc<Mutex<HashMap<OwnedRoomId, bool>>>,
+    pub(super) target_searches: RoomLocks,
 }
 
 impl Recoveries {
@@ -56,7 +57,13 @@ impl Recoveries {
         let places = Arc::new(
             WaitingQuota::new(members::AWAITING_CONTENT, strangers::AWAITING_CONTENT).into(),
         );
-        Self { store, places, silent: Cache::new(SILENT_AUTHORS).into(), overflows: Arc::default() }
+        Self {
+            store,
+            places,
+            silent: Cache::new(SILENT_AUTHORS).into(),
+            overflows: Arc::default(),
+            target_searches: RoomLocks::default(),
+        }
     }
 }
 
@@ -209,7 +216,10 @@ impl PeerClient {
     /// Says whether there is nothing more to be done. The `unasked` servers have the next turns.
     async fn recover(&self, ticket: &Ticket, unasked: &mut Vec<OwnedServerName>) -> Result<bool> {
         let (id, is_overdue) = (ticket.event.event_id(), ticket.age() > RETRIES.longest);
-        let question = Question::Event(id.clone(), Copies::Intact);
+        let (question, redaction) = (Question::Event(id.clone(), Copies::Intact), id.clone());
+        if self.room.read(move |view| has_lost_its_target(view, &redaction)).await? {
+            self.clients.find_targets(&self.room).await?;
+        }
         let unless_fine = move |view: &View| -> Result<_> {
             let Some(event) = view.find(&id)? else { return Ok(Err(is_overdue)) };
             let is_fine =
@@ -221,10 +231,10 @@ impl PeerClient {
             Ok(if is_fine || is_withheld {
                 Err(is_fine || is_overdue)
             } else {
-                Ok((author, is_for_us))
+                Ok((author, is_for_us, is_settled_by_its_author(view, &event)?))
             })
         };
-        let (author, is_for_us) = match self.room.read(unless_fine).await? {
+        let (author, is_for_us, author_decides) = match self.room.read(unless_fine).await? {
             Ok(found) => found,
             Err(is_done) => return Ok(is_done),
         };
@@ -241,7 +251,7 @@ impl PeerClient {
         let is_refused = given.as_ref().is_some_and(Vec::is_empty);
         let mut copies = given.unwrap_or_default();
         // An author that has lost a disk may have got back only a redacted copy itself.
-        if copies.is_empty() && (is_for_us || !is_refused) {
+        if copies.is_empty() && (is_for_us && !author_decides || !is_refused) {
             if unasked.is_empty() {
                 let event = ticket.event;
                 *unasked =
@@ -255,6 +265,14 @@ impl PeerClient {
         self.room.store_outliers(copies).await?;
         Ok(is_final)
     }
+}
+
+/// Whether `id` is a redaction from after our join that was redacted itself before it reached us.
+fn has_lost_its_target(view: &View, id: &ruma::EventId) -> Result<bool> {
+    let Some(event) = view.find(id)? else { return Ok(false) };
+    Ok(view.lacks_its_target(&event)?
+        && !view.status().join_boundary.is_after(&event)
+        && view.shown(event)?.redacted_because.is_some())
 }
 
 /// Some of the room's servers other than `author`, and then some that went after `event` had come.

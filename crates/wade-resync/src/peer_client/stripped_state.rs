@@ -13,6 +13,7 @@ use ruma::{OwnedEventId, OwnedServerName};
 use tokio::time::{self, Instant};
 use wade_graph::{Event, EventIndex, Graph, Prefix};
 use wade_keys::Route;
+use wade_protocol::Extension;
 use wade_rooms::{ContentSearch, MAX_MODERATORS, Room, Rooms, Status, View};
 use wade_tasks::{Backoff, spawn_worker};
 
@@ -27,11 +28,14 @@ const STATE_TIMEOUT: Duration = Duration::from_mins(2);
 const LARGE_STATE: u32 = 10_000;
 /// With fewer witnesses than this, other members are asked too.
 const FEWEST_ASKED: usize = 3;
+const ASKED_FOR_AN_ACL: usize = 32;
 
 struct Sought {
     event: Arc<Event>,
     holders: BTreeSet<OwnedServerName>,
     proof: Proof,
+    /// Its own server, if [that one's word settles it](is_settled_by_its_author).
+    decider: Option<OwnedServerName>,
 }
 
 /// What shows that a server has no more than a stripped copy.
@@ -82,23 +86,36 @@ impl PeerClients {
 
     /// Asks all who have not been `heard`. Says whether some event has [no proof yet](Proof::NoneYet).
     async fn ask_holders(&self, room: &Room, heard: &mut Heard) -> Result<bool> {
-        let (listed, sought, is_large) = room.read(plan).await?;
+        let (listed, mut sought, is_large) = room.read(plan).await?;
+        // Only a Wade server gives an ACL whole that has been redacted.
+        for acl in sought.iter_mut().filter(|it| it.event.is_server_acl()) {
+            let members = room.status().destinations;
+            let wade = members.servers().filter(|it| self.keys.shares(it, Extension::Heads));
+            acl.holders.extend(wade.take(ASKED_FOR_AN_ACL).cloned());
+        }
         let mut searches =
             BTreeMap::from_iter(listed.into_iter().map(|it| (it, ContentSearch::Over)));
         let (servers, mut downloading) =
             (BTreeSet::from_iter(sought.iter().flat_map(|it| it.holders.clone())), Duration::ZERO);
-        let is_member = room.status().is_comparable();
-        for server in servers.into_iter().filter(|_| is_member) {
+        let (is_member, mut loaded) = (room.status().is_comparable(), BTreeMap::new());
+        // Each event's decider is asked before the others.
+        let turns =
+            [true, false].map(|is_first| servers.iter().map(move |it| (is_first, it.clone())));
+        for (is_first, server) in Vec::from_iter(turns.into_iter().flatten().filter(|_| is_member))
+        {
             let source = self.source(room, server.clone()).by(Route::BetterCopy);
-            let mut loaded = BTreeSet::new();
+            let loaded = loaded.entry(server.clone()).or_default();
             for it in &sought {
                 let index = it.event.index;
-                if !it.holders.contains(&server) || heard.contains(&(index, server.clone())) {
+                if is_first != (it.decider.as_ref() == Some(&server))
+                    || !it.holders.contains(&server)
+                    || heard.contains(&(index, server.clone()))
+                {
                     continue;
                 }
-                match source.seek_whole(it, &mut loaded, &mut downloading).await {
+                match source.seek_whole(it, loaded, &mut downloading).await {
                     Ok(()) if it.proof == Proof::NoneYet => {}
-                    Ok(()) if is_large && it.proof != Proof::Event => {
+                    Ok(()) if is_first || is_large && it.proof != Proof::Event => {
                         heard.extend(it.holders.iter().map(|holder| (index, holder.clone())));
                     }
                     Ok(()) => _ = heard.insert((index, server.clone())),
@@ -178,17 +195,29 @@ fn plan(view: &View) -> Result<(Vec<EventIndex>, Vec<Sought>, bool)> {
             && !meta.is_rejected();
         if is_redacted_member
             || view.has_intact(event.id())?
-            || view.shown(event.clone())?.redacted_because.is_some()
+            || !event.is_server_acl() && view.shown(event.clone())?.redacted_because.is_some()
         {
             continue;
         }
         let mut holders = witnesses.clone();
         holders.extend(event.author().map(ToOwned::to_owned).filter(may_be_asked));
         let proof = if may_be_hidden { state_with(view, &event)? } else { Proof::Event };
-        sought.push(Sought { event, holders, proof });
+        let author = event.author().map(ToOwned::to_owned);
+        let decider = if is_settled_by_its_author(view, &event)? { author } else { None };
+        sought.push(Sought { event, holders, proof, decider });
     }
     let is_large = state.known().tally(view, Prefix::ALL)?.entries > LARGE_STATE;
     Ok((stripped.keys().copied().collect(), sought, is_large))
+}
+
+/// Whether `event` counts as redacted if its own server has it stripped. Its redaction may lie before our join,
+/// so a copy from a server that has missed that would stay whole here. What the rules read is needed all the same.
+pub(super) fn is_settled_by_its_author(view: &View, event: &Event) -> Result<bool> {
+    Ok(event.state_key().is_some()
+        && view.status().join_boundary.is_after(event)
+        && !event.is_server_acl()
+        && !event.loses_rules_when_redacted()
+        && !view.meta(event.index)?.is_rejected())
 }
 
 /// A state that has `event`. If ours lacks it, a peer's latest may have it, or have it in its auth chain.

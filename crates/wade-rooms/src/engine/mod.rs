@@ -98,7 +98,10 @@ pub(crate) use self::{
     flags::outside_field,
     heads::resolve::MergeJob,
     loader::Loader,
-    readers::withheld::{may_predate, withheld_field},
+    readers::{
+        known_ancestors::is_never_told,
+        withheld::{may_predate, withheld_field},
+    },
     receive::{
         faults::Faults,
         open_gaps::{AfterGaps, OPEN_GAPS_FIELD},
@@ -389,6 +392,7 @@ impl Engine {
             mark,
             missing: self.pending.missing.clone(),
             boundary_events: self.pending.boundary_events.clone(),
+            overdue: self.pending.overdue.clone(),
             restrictions: self.restrictions.held().clone(),
             tips: self.tips.list(),
             removed: self.removals.due(),

@@ -50,10 +50,20 @@ impl Room {
         self.writer.call(|engine| engine.receive_screened(refused, receive)).await
     }
 
-    /// Has the state before a stored `tip` worked out, since a peer lacks it and [cannot be given it
-    /// without](crate::View::needs_state_for).
-    pub async fn seek_state_of_tip(&self, tip: EventIndex) -> Result<()> {
-        self.writer.call(move |engine| engine.seek_state_of_tip(tip)).await
+    /// Has the state before a stored `event` worked out, since a peer lacks it and [cannot be given it
+    /// without](crate::View::lacks_state_for).
+    pub async fn seek_state_before(&self, event: EventIndex) -> Result<()> {
+        self.writer.call(move |engine| engine.seek_state_before(event)).await
+    }
+
+    /// Puts in force the redactions that have been [paired](crate::View::pair_with_targets) with their targets.
+    pub async fn record_targets(&self, pairs: Vec<(EventIndex, EventIndex)>) -> Result<()> {
+        self.writer.call(move |engine| engine.record_targets(&pairs)).await
+    }
+
+    /// See [`crate::View::has_found_targets`].
+    pub async fn mark_targets_found(&self, participation: u32) -> Result<()> {
+        self.update(move |engine| engine.mark_targets_found(participation)).await
     }
 
     /// Takes those of the events `ids` that are stored, but not in the graph, as if `origin` had pushed them.

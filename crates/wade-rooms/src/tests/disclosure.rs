@@ -450,7 +450,8 @@ fn a_final_dot_does_not_get_a_server_past_the_acl() {
 }
 
 #[test]
-fn an_event_without_a_state_is_given_redacted_to_a_server_whose_members_have_all_changed_since() {
+fn a_message_without_a_state_goes_whole_to_a_server_that_has_stayed_though_its_members_have_changed()
+ {
     let mut model = room();
     let visibility = json!({"history_visibility": "joined"});
     model.add(draft(FOUNDER, "m.room.history_visibility", Some(""), visibility));
@@ -461,7 +462,8 @@ fn an_event_without_a_state_is_given_redacted_to_a_server_whose_members_have_all
     let [_lost, before] = ["Lost", "Saved"].map(|it| model.add(message(MALLORY, it)));
     let join = model.add_after(member(first, first, "join"), &heads, &[]);
     let lost = model.add_after(message(MALLORY, "Lost"), std::slice::from_ref(&join), &[]);
-    let meanwhile = model.add_after(message(MALLORY, "Saved"), &[lost], &[]);
+    let meanwhile = model.add_after(message(MALLORY, "Saved"), &[lost.clone(), join.clone()], &[]);
+    let unproven = model.add_after(message(MALLORY, "Saved"), &[lost], &[]);
     let mut last = join;
     for draft in [message(FOUNDER, "One"), message(FOUNDER, "Two"), member(second, second, "join")]
     {
@@ -469,7 +471,7 @@ fn an_event_without_a_state_is_given_redacted_to_a_server_whose_members_have_all
     }
     last = model.add_after(member(FOUNDER, first, "ban"), &[last], &[]);
 
-    [&last, &before, &meanwhile].iter().for_each(|id| server.push(&model, id));
+    [&last, &before, &meanwhile, &unproven].iter().for_each(|id| server.push(&model, id));
     let is_lost = |id: &OwnedEventId| model[id].event.content().get().contains("Lost");
     while let Some(id) = server.engine.status().missing.keys().find(|id| !is_lost(id)) {
         server.push(&model, id);
@@ -477,7 +479,8 @@ fn an_event_without_a_state_is_given_redacted_to_a_server_whose_members_have_all
     assert!(!server.serves("far", &before));
     server.despair_of_states();
 
-    assert!(is_given(&server, "far", &meanwhile) && !server.serves("far", &meanwhile));
+    assert!(server.serves("far", &meanwhile));
+    assert!(!is_given(&server, "far", &unproven), "it would keep a redacted copy");
     assert!(!server.serves("far", &before));
 }
 

@@ -172,15 +172,15 @@ fn an_event_with_lost_ancestors_is_passed_on_until_they_turn_up() {
     let owed_to = |story: &Story, server: &str| story.server.tips_for(server);
     story.server.restart();
     story.server.despair_of_states();
-    assert_eq!(owed_to(&story, "early"), limb[1..]);
-    assert!(
-        super::disclosure::is_given(&story.server, "early", &limb[0])
-            && story.server.serves("hub", &limb[0])
-    );
+    assert_eq!(owed_to(&story, "hub"), limb[1..]);
+    assert!(limb.iter().all(|id| story.server.serves("hub", id)));
+    let is_given = |id| super::disclosure::is_given(&story.server, "early", id);
+    assert!(!limb.iter().any(is_given), "it may be owed them, and would keep redacted copies");
     assert_eq!(owed_to(&story, "late"), limb[1..], "they are no ancestors of its join");
 
     story.push(&[lost]);
     assert!(owed_to(&story, "early").is_empty() && owed_to(&story, "late").is_empty());
+    assert!(limb.iter().all(|id| story.server.serves("early", id)));
 }
 
 #[test]

@@ -59,7 +59,7 @@ fn find_lacking(server: &mut Server, peer: &str, tip: &OwnedEventId) {
     let view = server.view();
     let event = view.find(tip).unwrap().unwrap();
     if view.seeks_state_on_request(peer.try_into().unwrap(), &event).unwrap() {
-        server.engine.seek_state_of_tip(event.index).unwrap();
+        server.engine.seek_state_before(event.index).unwrap();
         server.run();
     }
 }
@@ -160,7 +160,8 @@ fn a_late_message_that_reached_only_us_is_kept_from_a_server_that_may_not_read_i
 }
 
 #[test]
-fn a_late_message_whose_parent_is_lost_is_passed_on_without_its_content() {
+fn a_late_message_whose_parent_is_lost_is_not_passed_on_redacted_and_goes_whole_once_that_turns_up()
+{
     let mut model = room();
     let late = unheard(&mut model, 2);
     let mut server = ada_joins(&mut model);
@@ -169,8 +170,60 @@ fn a_late_message_whose_parent_is_lost_is_passed_on_without_its_content() {
 
     (0..2).for_each(|_| server.despair_of_states());
 
-    assert!(server.tips_for("hub").contains(&late[1]));
-    assert!(!server.serves("hub", &late[1]));
+    assert!(!super::disclosure::is_given(&server, "hub", &late[1]));
+
+    server.fetch_all(&model);
+    ask_peers(&mut server, &model, &late);
+
+    assert_passed_on(&server, &late);
+}
+
+/// Peers tell no state to a server that is out.
+#[test]
+fn a_late_message_is_passed_on_though_its_state_was_given_up_while_we_were_out() {
+    let mut model = room();
+    model.add(super::history_states::visibility("joined"));
+    let late = unheard(&mut model, 1);
+    (0..20).for_each(|_| drop(model.add(member(FOUNDER, FOUNDER, "join"))));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    server.push(&model, &late[0]);
+    server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+    (0..2).for_each(|_| server.despair_of_states());
+    chatter(&mut model);
+    let join = model.add(member(ADA, ADA, "join"));
+    server.join(&model, &join);
+    server.fetch_all(&model);
+    ask_peers(&mut server, &model, &late);
+
+    find_lacking(&mut server, "hub", &late[0]);
+    server.fetch_all(&model);
+    ask_peers(&mut server, &model, &late);
+
+    assert_passed_on(&server, &late);
+}
+
+#[test]
+fn an_old_message_that_we_hide_on_an_estimate_is_given_to_a_member_that_asks_for_it() {
+    let mut model = room();
+    chatter(&mut model);
+    let hidden = model.add(message(MALLORY, "Hidden here"));
+    chatter(&mut model);
+    let page = model.order[model.number(&hidden)..].to_vec();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    server.store_outliers(&model, page.clone());
+    let page =
+        crate::History { events: page, disowned: vec![hidden.clone()], ..Default::default() };
+    server.engine.backfill(1, &page).unwrap();
+    server.run();
+    assert!(server.view().is_in_graph(model[&hidden].event.hash()).unwrap());
+    assert!(!server.serves("hub", &hidden));
+
+    find_lacking(&mut server, "hub", &hidden);
+    server.resync(&model);
+
+    assert!(server.serves("hub", &hidden));
 }
 
 #[test]

@@ -241,7 +241,7 @@ fn a_message_is_hidden_if_its_senders_leave_came_first_across_a_lost_event() {
 }
 
 #[test]
-fn a_message_stays_hidden_if_its_senders_ban_loses_while_we_are_out() {
+fn a_message_is_shown_if_its_senders_ban_has_lost_while_we_were_out() {
     let (mut server, mut model, _) = under_full_state();
     let start = model.order.len();
     let fork = [model.add(member(BOB, BOB, "join"))];
@@ -257,8 +257,7 @@ fn a_message_stays_hidden_if_its_senders_ban_loses_while_we_are_out() {
 
     server.assert_agrees(&model);
     assert!(model.current().values().any(|it| *it == fork[0]));
-    assert!(server.view().is_in_graph(model[&hello].event.hash()).unwrap());
-    assert!(!server.shown(Display::Quiet).contains(&hello));
+    assert!(server.shown(Display::Quiet).contains(&hello));
 }
 
 /// Bob's join is missing from the state that a peer tells before his message, which rejects that.

@@ -65,7 +65,8 @@ fn our_users_message_stays_though_the_resident_built_on_it_and_nobody_supplies_a
 }
 
 #[test]
-fn the_child_of_a_boundary_event_whose_state_nobody_tells_is_a_tip_and_both_can_be_fetched() {
+fn the_child_of_a_boundary_event_whose_state_nobody_tells_is_a_tip_and_both_go_whole_once_an_older_state_is_told()
+ {
     let mut model = room();
     let boundary_event = model.add(message(MALLORY, "lost with a disk"));
     let branch = model.order.split_off(model.order.len() - 1);
@@ -81,7 +82,9 @@ fn the_child_of_a_boundary_event_whose_state_nobody_tells_is_a_tip_and_both_can_
     assert!(server.engine.status().boundary_events.contains_key(&boundary_event));
     server.despair_of_states();
     assert!(server.tips_for("hub").contains(&child));
-    assert!(super::disclosure::is_given(&server, "hub", &boundary_event));
+    assert!(!super::disclosure::is_given(&server, "hub", &boundary_event), "it would be redacted");
+    server.resync_without(&model, &boundary_event);
+    assert!(server.serves("hub", &boundary_event) && server.serves("hub", &child));
 }
 
 #[test]

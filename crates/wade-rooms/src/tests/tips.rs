@@ -14,6 +14,10 @@ use super::{
 };
 use crate::{Display, engine::Demand};
 
+fn listed_tips(server: &Server) -> Vec<ruma::OwnedEventId> {
+    server.engine.status().tips.iter().map(|tip| tip.event_id()).collect()
+}
+
 #[test]
 fn a_members_rejected_event_is_a_tip_until_it_is_cited_and_a_strangers_is_none() {
     let mut model = room();
@@ -34,19 +38,64 @@ fn a_members_rejected_event_is_a_tip_until_it_is_cited_and_a_strangers_is_none()
 }
 
 #[test]
-fn an_event_whose_auth_event_is_lost_is_a_tip_and_is_served_redacted() {
+fn a_message_whose_auth_event_is_lost_goes_whole_to_those_who_were_there_and_never_redacted() {
+    for setting in ["shared", "joined"] {
+        let mut model = room();
+        model.add(super::history_states::visibility(setting));
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        renew_levels(&mut server, &mut model);
+        let mut trunk = model.heads();
+        model.add(member(MALLORY, MALLORY, "join"));
+        let survivor = model.add(message(MALLORY, "Under my new name"));
+        let (start, since) = (model.order.len(), (0..5).map(|_| message(FOUNDER, "Meanwhile")));
+        for draft in since.chain([member("@bob:late", "@bob:late", "join")]) {
+            trunk = vec![model.add_after(draft, &trunk, &[])];
+        }
+        follow(&mut server, &model, start);
+
+        server.push(&model, &survivor);
+        server.restart();
+        assert!(!is_given(&server, "hub", &survivor), "its auth event may only be late");
+        (0..2).for_each(|_| server.engine.review_waiting().unwrap());
+
+        assert_eq!(server.tips_for("hub"), slice::from_ref(&survivor));
+        assert!(server.serves("hub", &survivor) && !server.serves("late", &survivor));
+        assert!(!is_given(&server, "outside", &survivor));
+    }
+}
+
+#[test]
+fn a_message_whose_parent_is_lost_goes_to_a_server_however_often_its_user_has_changed_their_name() {
+    let (mut server, mut model) = super::visibility::among_members();
+    renew_levels(&mut server, &mut model);
+    let mut trunk = model.heads();
+    let [_lost, saved] = ["Lost", "Saved"].map(|it| model.add(message(MALLORY, it)));
+    for _ in 0..40 {
+        trunk = vec![model.add_after(member(FOUNDER, FOUNDER, "join"), &trunk, &[])];
+        server.push(&model, &trunk[0]);
+    }
+
+    server.push(&model, &saved);
+    server.despair_of_states();
+
+    assert!(server.serves("hub", &saved));
+}
+
+#[test]
+fn every_one_of_fifty_branches_beside_our_join_is_an_overlooked_head() {
     let mut model = room();
+    let fork = model.heads();
+    let tips =
+        Vec::from_iter((0..50).map(|_| model.sign_after(message(FOUNDER, "Beside"), &fork, &[])));
+    chatter(&mut model);
     let mut server = ada_joins(&mut model);
     server.resync(&model);
-    model.add(member(MALLORY, MALLORY, "join"));
-    let survivor = model.add(message(MALLORY, "Under my new name"));
+    server.engine.receive_tips(tips, "hub".try_into().unwrap()).unwrap();
 
-    server.push(&model, &survivor);
-    server.restart();
+    server.store_outliers(&model, model.order.clone());
 
-    assert_eq!(server.tips_for("hub"), slice::from_ref(&survivor));
-    assert!(is_given(&server, "hub", &survivor) && !server.serves("hub", &survivor));
-    assert!(!is_given(&server, "outside", &survivor));
+    assert_eq!(server.view().overlooked_heads().unwrap().heads.len(), 50);
 }
 
 #[test]
@@ -255,10 +304,10 @@ fn the_events_of_servers_whose_joins_are_lost_or_cut_off_are_tips_within_one_sha
         server.push(&model, &survivor);
         server.engine.set_aside(&survivor).unwrap();
         server.run();
-        assert!(server.tips_for("hub").contains(&survivor));
+        assert!(listed_tips(&server).contains(&survivor));
     }
 
-    let tips = server.tips_for("hub");
+    let tips = listed_tips(&server);
     assert!(tips.contains(&members) && tips.len() == 33);
 }
 
@@ -357,7 +406,7 @@ fn an_event_whose_auth_event_is_lost_stays_a_tip_though_its_child_is_stored() {
         let order = if is_child_first { [&child, &survivor] } else { [&survivor, &child] };
         order.into_iter().for_each(|id| server.push(&model, id));
 
-        assert!(server.tips_for("hub").contains(&survivor), "{is_child_first}");
+        assert!(listed_tips(&server).contains(&survivor), "{is_child_first}");
     }
 }
 

@@ -94,7 +94,7 @@ impl StateAccess {
         mut visit: impl FnMut(Disclosed) -> Result<(), E>,
     ) -> Result<(), E> {
         self.view.visit_shown(events, |shown| match shown.event.state_key() {
-            Some(_) => visit(self.copy(&shown.event)?),
+            Some(_) => visit(self.copy(&*self.view.for_servers(shown)?)?),
             None => Ok(()),
         })
     }
@@ -322,6 +322,6 @@ impl View {
     }
 
     fn whole(&self, event: Arc<Event>) -> Result<Disclosed> {
-        Ok(Disclosed(self.shown(event)?.event.pdu.clone()))
+        Ok(Disclosed(self.for_servers(self.shown(event)?)?.pdu.clone()))
     }
 }

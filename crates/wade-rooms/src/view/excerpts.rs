@@ -2,13 +2,16 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
 use ruma::{EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, api::Direction};
 use wade_graph::{Event, EventHash, EventIndex, Graph};
-use wade_store::rooms::{Display, LogIndex};
+use wade_store::{
+    StreamPosition,
+    rooms::{Display, HistoryIndex, LogIndex},
+};
 
 use crate::{
     LogEntry, Result, View,
@@ -160,21 +163,36 @@ impl View {
         links: &Links,
         limit: usize,
     ) -> Result<Excerpt> {
+        self.excerpt_between(cut, later, links, limit, None)
+    }
+
+    /// With a `place`, only the events that history has or will have before that, and that are no shallower than
+    /// all that we hold before the cut.
+    fn excerpt_between(
+        &self,
+        cut: &Cut,
+        later: &OwnedEventId,
+        links: &Links,
+        limit: usize,
+        place: Option<HistoryIndex>,
+    ) -> Result<Excerpt> {
         let [mut before, mut between] = [(); 2].map(|()| Walk::new(self, links));
         before.reach(&cut.0)?;
         between.reach([later])?;
-        let mut events = Vec::new();
-        while let Some((place, event)) = between.next.pop_last() {
-            while before.next.last_key_value().is_some_and(|(&next, _)| next > place)
-                && before.seen.len() < MOST_WALKED
-            {
+        let mut events = VecDeque::new();
+        while let Some((rank, event)) = between.next.pop_last() {
+            while before.next.last_key_value().is_some_and(|(&next, _)| next > rank) {
                 before.step()?;
             }
-            if between.seen.len().max(before.seen.len()) >= MOST_WALKED {
-                return Ok(Excerpt { end: cut.clone(), ..Excerpt::default() });
-            } else if !before.seen.contains(event.id()) {
-                between.reach(event.prev_events())?;
-                events.push(event);
+            if before.seen.contains(event.id()) {
+                continue;
+            } else if place.is_some() && before.next.is_empty() {
+                break;
+            }
+            between.reach(event.prev_events())?;
+            if place.map_or(Ok(true), |place| self.belongs_before(&event, place))? {
+                events.push_front(event);
+                events.truncate(limit);
             }
         }
         // An event that we lack before the cut may descend from any that is shallower than its child.
@@ -184,14 +202,35 @@ impl View {
         lacking.retain(|id| !before.seen.contains(id));
         lacking.extend(before.lacking.into_iter().filter(|_| !is_sure));
 
-        events.reverse();
-        events.truncate(limit);
+        let events = Vec::from(events);
         Ok(Excerpt { end: self.cut_after(cut, &events)?, events, lacking })
+    }
+
+    fn belongs_before(&self, event: &Event, place: HistoryIndex) -> Result<bool> {
+        let row = self.meta(event.index)?.log_index;
+        row.map_or(Ok(true), |row| Ok(self.history_index(row, StreamPosition(u64::MAX))? < place))
     }
 
     /// Up to `limit` events after `cut` that the log has before the last of its own. A scroll forwards
     /// that went on from that one's row would miss them.
-    pub fn excerpt_beside(&self, cut: &Cut, limit: usize) -> Result<Excerpt> {
+    pub fn excerpt_beside(&self, cut: &Cut, links: &Links, limit: usize) -> Result<Excerpt> {
+        if let Some(last) = self.excerpt_before(cut, links, 1)?.events.pop()
+            && let Some(entry) = self.log_entry(last.index)?.filter(LogEntry::is_backfilled)
+            && let start = LogIndex::start_of(entry.log_index.participation())
+            && let Some(join) = self.store().log_row(self.number(), start)?
+        {
+            let place = self.history_index(entry.log_index, StreamPosition(u64::MAX))?;
+            let join = self.event(join.event)?.id().to_owned();
+            let merged_later = self.excerpt_between(cut, &join, links, limit, Some(place))?;
+            if !merged_later.events.is_empty() || !merged_later.lacking.is_empty() {
+                return Ok(merged_later);
+            }
+        }
+        self.unmerged_beside(cut, limit)
+    }
+
+    /// The same for the nearby branches from which our join does not descend.
+    fn unmerged_beside(&self, cut: &Cut, limit: usize) -> Result<Excerpt> {
         let (before, mut events) =
             (self.excerpt_before(cut, &Links::new(), WIDEST_CUT)?.events, Vec::new());
         if let Some((last, first)) = before.first().zip(before.last())
@@ -217,9 +256,6 @@ impl View {
         Ok(Cut(heads.iter().take(WIDEST_CUT).map(|head| head.id().to_owned()).collect()))
     }
 }
-
-/// Beyond this many events, `later` is too far from the cut to be of use.
-const MOST_WALKED: usize = 4096;
 
 /// Goes back through the events that have been judged, the deepest first.
 struct Walk<'a> {

@@ -36,6 +36,18 @@ impl View {
         })
     }
 
+    /// The form in which another server gets an event. An ACL stays in force though it is redacted, since
+    /// what is left of it denies everybody. So a server that comes later needs all of it.
+    pub(super) fn for_servers(
+        &self,
+        Shown { event, redacted_because, .. }: Shown,
+    ) -> Result<Arc<Event>> {
+        match redacted_because.is_some() && event.is_server_acl() {
+            true => self.event(event.index),
+            false => Ok(event),
+        }
+    }
+
     /// Visits any number of distinct events, in no particular order, in bounded memory and
     /// without pushing anything out of the caches. Ascending indexes are the fastest.
     pub fn visit_shown<E: From<crate::Error>>(
@@ -74,7 +86,9 @@ impl View {
         for some in indexes.chunks(BULK) {
             for mut packed in store.packed_events(self.cache.number, some)? {
                 if store.may_be_targeted(packed.hash) {
-                    packed.pdu = PackedPdu::of(&self.shown(self.event(packed.index)?)?.event);
+                    packed.pdu = PackedPdu::of(
+                        &self.for_servers(self.shown(self.event(packed.index)?)?)?.pdu,
+                    );
                 }
                 visit(packed);
             }
@@ -82,11 +96,12 @@ impl View {
         Ok(())
     }
 
-    /// The state events that are redacted, and are named by a redaction no older than `since`.
+    /// The state events that other servers get redacted, and that are named by a redaction no older than `since`.
     pub fn state_redacted_since(&self, since: EventIndex) -> Result<BTreeSet<OwnedEventId>> {
         let mut redacted = BTreeSet::new();
         for target in self.cache.store.targets_since(self.cache.number, since)? {
             if let Some(event) = self.find(&target.event_id())?.filter(|e| e.state_key().is_some())
+                && !event.is_server_acl()
                 && self.cache.redaction_of(&event)?.is_some()
             {
                 redacted.insert(event.id().to_owned());

@@ -114,12 +114,8 @@ known_issues! { everyday_use:
         => "unable to decrypt",
     synapses_users_stop_encrypting_for_devices_that_were_logged_out
         => "s client still has",
-    a_message_after_synapses_purge_arrives
-        => "four minutes after the link is back Sam",
     a_founder_returns_after_the_join_rule_has_changed
         => "and the last got",
-    a_room_gets_full_state_though_its_synapse_resident_leaves
-        => "both servers are up",
     a_denied_servers_words_reach_no_user
         => "spam as a reason",
     a_user_who_blocks_invites_gets_server_notices
@@ -154,10 +150,6 @@ known_issues! { everyday_use:
         => "who was never let in",
     a_late_reply_takes_its_place_in_its_thread
         => "the thread reads",
-    a_message_beside_a_join_that_lost_is_shown_after_a_rejoin
-        => "rooms six whole scrolls lacked the message",
-    scrolling_forward_from_a_link_has_both_sides_of_a_fork
-        => "the scroll reached the present without",
     a_redacted_join_in_version_8_does_not_split_the_members
         => "s later the newcomer lacks the members",
 }
@@ -189,6 +181,8 @@ fixed! { disks:
 }
 
 fixed! { interop:
+    messages_after_synapses_purge_arrive_in_a_silent_room,
+    a_message_after_synapses_purge_arrives,
     no_member_event_cuts_off_synapse_on_postgresql,
     a_real_client_stops_showing_what_was_withdrawn,
     a_running_client_goes_on_after_a_restore,
@@ -221,6 +215,7 @@ fixed! { delivery:
 }
 
 fixed! { joins:
+    a_room_gets_full_state_though_its_synapse_resident_leaves,
     a_join_beside_a_ban_is_answered,
     a_second_join_does_not_wait_for_its_ancestors,
     a_message_after_a_second_return_follows_its_senders_last,
@@ -229,6 +224,8 @@ fixed! { joins:
 }
 
 fixed! { reading:
+    a_message_beside_a_join_that_lost_is_shown_after_a_rejoin,
+    scrolling_forward_from_a_link_has_both_sides_of_a_fork,
     a_banned_user_cannot_read_the_reasons_of_later_redactions,
     a_newcomers_history_has_its_residents_absence,
     a_sticky_events_context_shows_no_hidden_past,
@@ -252,6 +249,11 @@ fixed! { backdating:
 }
 
 fixed! { redacted_copies:
+    a_redaction_during_an_absence_is_applied_through_a_later_resident,
+    a_redacted_redaction_is_applied_after_an_outage,
+    a_newcomer_takes_no_redacted_topic_from_synapse,
+    a_newcomer_takes_no_redacted_topic_from_a_witness,
+    a_redaction_during_an_absence_is_applied_through_synapse,
     a_newcomer_accepts_a_member_who_was_invited_by_email,
     a_newcomer_accepts_the_members_of_a_restricted_room_of_version_8,
     a_newcomer_has_the_names_of_the_latest_members,

@@ -330,7 +330,10 @@ impl Engine {
                 Some(state) if is_backfilled(log_index) => {
                     self.buffer.set_log_row(LogRow { state, ..row });
                 }
-                Some(state) => self.place_early_message(row.event, state)?,
+                Some(state) => {
+                    self.place_early_message(row.event, state)?;
+                    self.read_by_derived_state(&event, state)?;
+                }
                 // It was authorized by a state that a peer gave us for the purpose.
                 None if !row.state.is_partial() => continue,
                 None => {}

@@ -449,6 +449,9 @@ impl Engine {
         // The end of a resync does the same.
         if is_whole && !self.join.is_partial() {
             self.replace_estimates(earlier_pages)?;
+            if participation > 1 {
+                self.reconsider_all_who_were_out()?;
+            }
         }
         // A user is waiting to read the page, so its order is not left to later turns.
         self.move_rows(MOST_UNASKED as usize)?;

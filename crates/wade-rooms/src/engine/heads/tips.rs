@@ -108,16 +108,18 @@ impl Engine {
         Ok(())
     }
 
-    /// See [`crate::Room::seek_state_of_tip`].
-    pub(crate) fn seek_state_of_tip(&mut self, tip: EventIndex) -> Result<()> {
-        let (event, us) = (self.buffer.event(tip)?, self.identity.server_name.clone());
+    /// See [`crate::Room::seek_state_before`].
+    pub(crate) fn seek_state_before(&mut self, index: EventIndex) -> Result<()> {
+        let (event, us) = (self.buffer.event(index)?, self.identity.server_name.clone());
         if self.join.is_partial()
             || self.pending.get(event.id()).is_some()
-            || self.buffer.meta(tip)?.under_full_state.is_some()
+            || self.buffer.meta(index)?.under_full_state.is_some()
+            || self.unproven.contains(index)
+            || !self.pending.may_seek_an_old_state()
         {
             return Ok(());
         }
-        let Some(stored) = self.stored_as_received(tip)? else { return Ok(()) };
+        let Some(stored) = self.stored_as_received(index)? else { return Ok(()) };
         self.pending.add_tip(stored, &us, NeededAs::Parent);
         // Its author's quota may be full. The peer will be found to lack it again.
         if self.pending.get(event.id()).is_some() {

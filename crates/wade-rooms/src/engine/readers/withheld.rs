@@ -168,6 +168,17 @@ impl Engine {
         Ok(())
     }
 
+    /// History gives the `state` before an `event` from a participation that ended under partial state. No
+    /// peer is then asked for it, so the event may never get another.
+    pub(crate) fn read_by_derived_state(&mut self, event: &Event, state: RoomState) -> Result<()> {
+        let meta = self.buffer.meta(event.index)?;
+        if meta.under_full_state.is_none() && meta.state_for_reading().known().is_none() {
+            self.buffer.amend(event.index, |meta| meta.grounds.told = Some(state.known()))?;
+            self.owe_notice_if_opened(event, None, state)?;
+        }
+        Ok(())
+    }
+
     /// Backfill has reached `message`, which will not be added to the graph if it is only shown early.
     /// `state` is as in the rows that backfill adds.
     pub(crate) fn place_early_message(

@@ -55,6 +55,8 @@ pub(crate) struct Pending {
 
     pub(crate) missing: imbl::OrdMap<OwnedEventId, MissingEvent>,
     pub(crate) boundary_events: imbl::OrdMap<OwnedEventId, OwnedServerName>,
+    /// See [`crate::Status::overdue`].
+    pub(crate) overdue: imbl::OrdSet<EventHash>,
 }
 
 /// How far the search for an event's key has come.
@@ -122,6 +124,7 @@ impl Pending {
             moved_on: Vec::new(),
             missing,
             boundary_events,
+            overdue: imbl::OrdSet::new(),
         };
         records.sort_by_key(|record| record.event.depth());
         for PendingRecord { event, origin } in records {
@@ -231,6 +234,11 @@ impl Pending {
         }
     }
 
+    /// Counts one more search for the state before an event that nothing in the graph needs, if the rate allows.
+    pub(crate) fn may_seek_an_old_state(&self) -> bool {
+        self.quotas.old_states.spend(&(), 1).is_ok()
+    }
+
     /// Adds an event that `origin` is told to send again. It is not saved, and makes way for later ones.
     pub(super) fn add_refused(&mut self, event: Verified, origin: &ServerName) {
         let id = event.id().to_owned();
@@ -325,6 +333,7 @@ impl Pending {
     pub(crate) fn remove(&mut self, id: &EventId) {
         let Some(mut waiting) = self.events.remove(id) else { return };
         self.quotas.release(&mut waiting.charge);
+        self.overdue.remove(&waiting.event.hash());
         self.obsolete.extend(waiting.is_saved.then(|| waiting.event.hash()));
         self.deferred.iter_mut().for_each(|deferred| _ = deferred.remove(id));
         self.stop_waiting(&waiting.event);

@@ -79,6 +79,7 @@ pub(crate) struct Quotas {
     refused_and_sought: RateLimiter<OwnedServerName>,
     fetched_from_members: RateLimiter<OwnedServerName>,
     fetched_from_strangers: RateLimiter<()>,
+    pub(super) old_states: RateLimiter<()>,
 }
 
 impl Quotas {
@@ -92,6 +93,7 @@ impl Quotas {
             of_room: cache.caches.pending.restore(cache.number, 0),
             rejected_bytes: RateLimiter::new(members::REJECTED_BYTES, RateLimits::Enforced),
             refused_and_sought: RateLimiter::new(members::REFUSED_AND_SOUGHT, RateLimits::Enforced),
+            old_states: RateLimiter::new(members::OLD_STATES, RateLimits::Enforced),
             fetched_from_members: RateLimiter::new(members::FETCHED_BYTES, RateLimits::Enforced),
             fetched_from_strangers: RateLimiter::new(
                 strangers::FETCHED_BYTES,

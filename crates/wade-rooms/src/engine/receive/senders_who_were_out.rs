@@ -5,7 +5,10 @@
 //! came, and the one in force now. So it makes no difference by what steps we got from there to here.
 
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::{
+        BTreeMap, BTreeSet, HashSet,
+        btree_map::Entry::{Occupied, Vacant},
+    },
     sync::Arc,
 };
 
@@ -41,7 +44,7 @@ impl Engine {
         Ok(())
     }
 
-    /// For a new join rule, or the end of a resync: anything may have happened while we were out of the room.
+    /// For a new join rule, the end of a resync, or an absence that is all fetched: anything may have happened then.
     pub(crate) fn reconsider_all_who_were_out(&mut self) -> Result<()> {
         let senders = self.soft_failures.while_out.senders();
         senders.into_iter().try_for_each(|it| self.reconsider_if_out(it, None))
@@ -66,14 +69,20 @@ impl Engine {
             Some(leave) => self.rows_that_follow(leave, last)?,
             None => BTreeSet::new(),
         };
-        let mut shown = BTreeSet::new();
+        let (mut shown, mut followed) = (BTreeSet::new(), BTreeMap::new());
         for index in rows {
             let Some((message, state)) = self.hidden_while_out(index)? else { continue };
             let cited = AuthEvents::load(&self.buffer, &message.auth)?;
             let cited = self.line_from(cited.in_slot(sender).cloned())?;
             let then = self.line_from(state.event(&self.buffer, sender)?)?;
             // What we have not seen to lose may be something that our new resident lacks.
-            let may_be_behind = index < self.log.start() && !has_one_lost;
+            let mut may_be_behind = index < self.log.start() && !has_one_lost;
+            if may_be_behind && then.has_exit_unknown_to(&now) {
+                may_be_behind = !match followed.entry(then.0[0].index) {
+                    Occupied(known) => *known.get(),
+                    Vacant(new) => *new.insert(self.does_our_join_follow(&then.0[0])?),
+                };
+            }
             // It was accepted after the very leave that hid it, so its sender had come back.
             let follows_leave = followers.contains(&index)
                 && then.0.first().map(|it| it.index) == last_exit.map(|it| it.index)
@@ -91,6 +100,22 @@ impl Engine {
             }
         }
         self.soft_failures.while_out.remove(&self.buffer.cache, sender, &shown)
+    }
+
+    /// Whether stored events lead from our latest join back to `member`, which an earlier participation had.
+    fn does_our_join_follow(&mut self, member: &Event) -> Result<bool> {
+        let Some(join) = self.buffer.log_row(self.log.start())? else { return Ok(false) };
+        let (mut unvisited, mut seen) = (vec![join.event], HashSet::new());
+        while let Some(index) = unvisited.pop() {
+            let event = self.buffer.event(index)?;
+            for parent in event.prev_events().iter().filter(|_| event.depth() > member.depth()) {
+                if parent == member.id() {
+                    return Ok(true);
+                }
+                unvisited.extend(self.buffer.find(parent)?.filter(|&it| seen.insert(it)));
+            }
+        }
+        Ok(false)
     }
 
     /// Whether `user` is joined or invited, or could join unasked. In a restricted room that takes a

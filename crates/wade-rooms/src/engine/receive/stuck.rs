@@ -85,6 +85,7 @@ impl Engine {
         let mut first = BTreeMap::new();
         let overdue = self.pending.count_review(patience);
         for event in &overdue {
+            self.pending.overdue.insert(event.hash());
             if self.may_be_bridge(event.hash())? {
                 let (server, its) =
                     (self.author_or_us(event), (event.depth(), event.id().to_owned()));

@@ -38,9 +38,10 @@ impl Announced {
 impl Engine {
     pub(crate) fn refresh_acl(&mut self) -> Result<()> {
         let event = self.state().event(&self.buffer, StateEventType::RoomServerAcl)?;
+        let event = self.last_whole_acl(event)?;
         // Not by number: an intact copy may have replaced a redacted one.
         if event.as_ref().map(Arc::as_ptr) != self.announced.acl_event.as_ref().map(Arc::as_ptr) {
-            let parsed = self.last_whole_acl(event.clone())?.map(|event| ServerAcl::set_by(&event));
+            let parsed = event.as_ref().map(|event| ServerAcl::set_by(event));
             (self.announced.acl_event, self.announced.acl) =
                 (event, parsed.unwrap_or_default().into());
         }
@@ -48,13 +49,14 @@ impl Engine {
     }
 
     /// A stripped `acl` would deny everybody, and then neither the whole one nor the next could reach us.
-    /// So the one that it replaced stays in force, if we know that (ruling 26).
+    /// So the one that it replaced stays in force (ruling 26). If we came later, peers must tell us which that is.
     fn last_whole_acl(&mut self, mut acl: Option<Arc<Event>>) -> Result<Option<Arc<Event>>> {
         // States that peers have told may lead in a circle.
         let mut passed = BTreeSet::new();
         while let Some(stripped) = acl.take_if(|it| it.lacks_content() && passed.insert(it.index)) {
-            if let Some(before) = self.buffer.meta(stripped.index)?.state_before() {
-                acl = before.event(&self.buffer, StateEventType::RoomServerAcl)?;
+            match self.buffer.meta(stripped.index)?.state_before() {
+                Some(before) => acl = before.event(&self.buffer, StateEventType::RoomServerAcl)?,
+                None => self.seek_state_before(stripped.index)?,
             }
         }
         Ok(acl)

@@ -12,9 +12,6 @@ use crate::{
     scratch::Scratch,
 };
 
-/// How many tips are looked into.
-const MOST_TIPS: usize = 32;
-
 /// The tips that we do not count, and perhaps should.
 pub struct Overlooked {
     /// The history held here shows them to be heads, or they bring a change which our state has not had.
@@ -45,7 +42,7 @@ impl View {
         tips.sort_by_key(|tip| Reverse((tip.state_key().is_some(), tip.depth())));
         let (mut heads, join) = (self.status.heads.clone(), self.latest_join()?);
         let mut doubtful = Vec::new();
-        for tip in tips.into_iter().take(MOST_TIPS) {
+        for tip in tips {
             match any_descends(self, heads.iter().copied(), &tip)? {
                 Descent::Yes => {}
                 Descent::No => heads.push(tip.index),

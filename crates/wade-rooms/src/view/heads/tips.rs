@@ -6,12 +6,10 @@ use ruma::{OwnedEventId, ServerName};
 use wade_graph::{Event, EventHash, EventIndex, Graph, Membership, Pdu, Prefix, RoomState};
 
 use crate::{
-    Disclosed, HeadStatus, JoinBoundary, Result, TipCursor, Tips, View, view::readers::Share,
+    Disclosed, HeadStatus, JoinBoundary, Result, TipCursor, Tips, View, engine::is_never_told,
+    view::readers::Share,
 };
 
-/// How many of a server's members, and how many changes to each, show how long it has been here.
-const MAX_MEMBERS: usize = 4;
-const MAX_CHANGES: usize = 16;
 /// With so few members, the IDs of a whole state are smaller than one event may be.
 const SMALL_STATE: u32 = 1000;
 /// How many heads, and how many changes of state, go with a join.
@@ -33,24 +31,26 @@ impl View {
         if tips.is_empty() {
             return Ok(Default::default());
         }
-        let (joins, mut owed, mut put_off) = (self.joins_of(server)?, Vec::new(), Vec::new());
+        let (mut owed, mut put_off) = (Vec::new(), Vec::new());
         let is_small =
             self.status.state.known().tally(self, Prefix::MEMBERS)?.entries <= SMALL_STATE;
         let mut may_cost_a_state = true;
         for tip in tips {
             let is_pending = self.cache.store.pending_event(self.cache.number, *tip)?.is_some();
             let Some(copy) = self.find_copy_for(server, &tip.event_id())? else {
-                if let Some(event) = self.find(&tip.event_id())?
-                    && (is_pending
-                        || was_there(&joins, &event)
-                        || self.meta(event.index)?.state_before().is_some())
-                    && self.share(server, &event, &self.basis(&event)?)? == Share::Undecided
-                {
-                    put_off.push(*tip);
-                }
+                let is_undecided = match self.find(&tip.event_id())? {
+                    Some(event) => {
+                        (is_pending
+                            || self.seems_to_have_stayed_since(server, &event)?
+                            || self.meta(event.index)?.state_before().is_some())
+                            && self.share(server, &event, &self.basis(&event)?)? == Share::Undecided
+                    }
+                    None => is_pending && self.is_open_to(server)?,
+                };
+                put_off.extend(is_undecided.then_some(*tip));
                 continue;
             };
-            if is_pending || was_there(&joins, &copy) {
+            if is_pending || self.seems_to_have_stayed_since(server, &copy)? {
                 owed.push(copy);
             } else if let Some(event) = self.find(&tip.event_id())?
                 && (self.meta(event.index)?.is_rejected() || self.is_set_aside(&event)?)
@@ -64,22 +64,57 @@ impl View {
         Ok((owed, put_off))
     }
 
-    /// Whether a request of `server` for `event` is to have its [state sought](Self::needs_state_for). That is so
-    /// where ours may be the only copy: for a listed tip, and for an event that has no row even in our history.
+    /// Whether a request of `server` for `event` is to have its state sought. A Wade server asks for every tip
+    /// that it lacks, however old, so that alone shows no [need](Self::needs_state_for).
     pub fn seeks_state_on_request(&self, server: &ServerName, event: &Event) -> Result<bool> {
-        let is_tip = self.status.tips.lasting.server_of(event.hash()).is_some();
-        Ok((is_tip || self.meta(event.index)?.log_index.is_none())
-            && self.needs_state_for(server, event)?)
+        match self.status.tips.lasting.server_of(event.hash()) {
+            Some(_) => self.needs_state_for(server, event),
+            None => self.lacks_state_for(server, event),
+        }
+    }
+
+    /// Whether we withhold `event` from `server` for want of a state that can still be
+    /// [sought](crate::Room::seek_state_before).
+    pub fn lacks_state_for(&self, server: &ServerName, event: &Event) -> Result<bool> {
+        let meta = self.meta(event.index)?;
+        if self.status.state.is_partial()
+            || meta.under_full_state.is_some()
+            || self.status.unproven.contains(event.index)
+            || self.share(server, event, &self.basis(event)?)? != Share::Undecided
+        {
+            return Ok(false);
+        }
+        // A search that was given up begins anew after a rejoin, since peers tell nothing to a server that is out.
+        Ok(!is_never_told(&meta) || !self.is_pending(event)?)
+    }
+
+    fn is_pending(&self, event: &Event) -> Result<bool> {
+        Ok(self.cache.store.pending_event(self.cache.number, event.hash())?.is_some())
+    }
+
+    /// Whether one of the present stays of `server` seems no later than `event`, by depth or by time.
+    pub(in crate::view) fn seems_to_have_stayed_since(
+        &self,
+        server: &ServerName,
+        event: &Pdu,
+    ) -> Result<bool> {
+        for member in self.status.state.known().entries(self, Prefix::server(server)) {
+            let member = Some(member?).filter(|it| it.membership == Some(Membership::Join));
+            let member = member.map(|it| self.event(it.event)).transpose()?;
+            if self.last_of_stay(member, |join| !JoinBoundary::at(join).is_after(event))?.is_some()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether `server` is owed `tip`, and we withhold it because we never learnt the state before it. Most such
     /// tips are everywhere already, and a state is costly. So it is sought only once the server proves to lack it.
     pub fn needs_state_for(&self, server: &ServerName, tip: &Event) -> Result<bool> {
-        Ok(!self.status.state.is_partial()
-            && self.meta(tip.index)?.under_full_state.is_none()
-            && self.cache.store.pending_event(self.cache.number, tip.hash())?.is_none()
-            && self.share(server, tip, &self.basis(tip)?)? == Share::Undecided
-            && was_there(&self.joins_of(server)?, tip))
+        Ok(self.lacks_state_for(server, tip)?
+            && !self.is_pending(tip)?
+            && self.seems_to_have_stayed_since(server, tip)?)
     }
 
     /// The next tips that are not among [`crate::Tips::iter`], each with the cursor that is past it.
@@ -138,19 +173,4 @@ impl View {
         }
         Ok(lacking)
     }
-
-    /// The joins since which some of the server's members have been joined without a break.
-    fn joins_of(&self, server: &ServerName) -> Result<Vec<Arc<Event>>> {
-        let mut joins = Vec::new();
-        for member in self.members_on(server, MAX_MEMBERS)? {
-            let line = self.member_line(member, MAX_CHANGES)?.into_iter();
-            joins.extend(line.take_while(|it| it.membership() == Some(Membership::Join)));
-        }
-        Ok(joins)
-    }
-}
-
-/// Whether one of a server's `joins` seems no later than `event`.
-fn was_there(joins: &[Arc<Event>], event: &Pdu) -> bool {
-    joins.iter().any(|join| !JoinBoundary::at(join).is_after(event))
 }

@@ -3,12 +3,13 @@
 //! Both questions start from one [`Basis`], which is taken from the stored kind of the state before the
 //! event. [`View::user_may_see`] answers for one of our users, and [`View::share`] for another server,
 //! by whatever route it asks. No clock, depth or timer enters either answer, but that every member reads
-//! a sticky event until it expires.
+//! a sticky event until it expires, and where [nobody can tell](untold) the state.
 
 mod basis;
 mod removed_servers;
 mod servers;
 mod stays;
+mod untold;
 mod users;
 
 pub(super) use self::{

@@ -67,22 +67,6 @@ impl View {
         }
     }
 
-    /// [`Self::share`] for an event that lacks an auth event, and so can have no state. If that is lost no
-    /// server will ever show the event, but all are to hold it.
-    pub(in crate::view) fn share_unstored(
-        &self,
-        server: &ServerName,
-        event: &Pdu,
-    ) -> Result<Share> {
-        Ok(match event.state_key() {
-            _ if !self.is_open_to(server)? => Share::Nothing,
-            _ if is_about(server, event) => Share::All,
-            _ if self.status.state.is_partial() => Share::Undecided,
-            Some(_) => Share::All,
-            None => Share::Redacted,
-        })
-    }
-
     /// Whether [`Self::share`] gives all of `event` to every member, or it is a change of state.
     pub(in crate::view) fn is_for_every_member(
         &self,
@@ -175,14 +159,7 @@ impl View {
             Before::Known(state) | Before::SignedOn(state) => {
                 all_or(self.allows_provisionally(server, event, basis, state)?, Share::Undecided)
             }
-            Before::NeverTold(ancestor) => all_or(
-                self.has_been_in_since(server, ancestor, |join| {
-                    Ok(!self.is_closed_by_a_removal(event, basis, join)?)
-                })? || self.has_been_in_since(server, basis.guess(), |join| {
-                    self.is_seen_to_follow(event, join)
-                })?,
-                Share::Redacted,
-            ),
+            Before::NeverTold(ancestor) => self.share_untold(server, event, basis, ancestor)?,
             Before::Slow(_) => Share::Undecided,
             Before::Unknown if self.was_given_as_shared(event)? => Share::All,
             Before::Unknown if !basis.meta.fails_auth_events => Share::Undecided,
@@ -304,30 +281,13 @@ impl View {
                 && !self.any_member(server, state, |it| Ok(!self.may_be_ended(it, lists)?))?)
     }
 
-    fn may_be_denied(&self, server: &ServerName, lists: &[&Unsettled]) -> bool {
+    pub(super) fn may_be_denied(&self, server: &ServerName, lists: &[&Unsettled]) -> bool {
         let mut acls = lists.iter().flat_map(|list| list.acls()).enumerate();
         acls.any(|(nth, acl)| nth == MOST_EXAMINED || !self.cache.caches.acl_allows(acl, server))
     }
 
-    /// Whether a user of `server` is joined, by one join that `counts`, both in the state `then` and by all that we hold.
-    fn has_been_in_since(
-        &self,
-        server: &ServerName,
-        then: Option<RoomState>,
-        counts: impl Fn(Entry) -> Result<bool>,
-    ) -> Result<bool> {
-        let Some(then) = then else { return Ok(false) };
-        let lists = self.status.restrictions.unsettled();
-        let has_stayed = |join| {
-            Ok(self.has_stayed(join, self.status.state)?
-                && !self.may_be_ended(join, &lists)?
-                && counts(join)?)
-        };
-        Ok(!self.may_be_denied(server, &lists) && self.any_member(server, then, has_stayed)?)
-    }
-
     /// Whether one of the first few users of `server` who are joined in `state` passes `test`.
-    fn any_member(
+    pub(super) fn any_member(
         &self,
         server: &ServerName,
         state: RoomState,

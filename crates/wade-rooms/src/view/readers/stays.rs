@@ -19,13 +19,25 @@ pub(super) fn is_join(member: &Entry) -> bool {
 impl View {
     /// Whether the user whose member event was `then` is joined in `later`, and has been ever since.
     pub(super) fn has_stayed(&self, then: Entry, later: RoomState) -> Result<bool> {
-        let Some(now) = later.known().event(self, then.slot)? else { return Ok(false) };
-        if now.index == then.event {
-            return Ok(is_join(&then));
+        let now = later.known().event(self, then.slot)?;
+        // An event is numbered after its auth events.
+        let reached = self.last_of_stay(now, |join| join.index <= then.event)?;
+        Ok(reached.is_some_and(|join| join.index == then.event))
+    }
+
+    /// The latest join to pass `test`, among `member` and those that led to it without a break.
+    pub(in crate::view) fn last_of_stay(
+        &self,
+        mut member: Option<Arc<Event>>,
+        test: impl Fn(&Event) -> bool,
+    ) -> Result<Option<Arc<Event>>> {
+        while let Some(join) = member.filter(|it| it.membership() == Some(Membership::Join)) {
+            if test(&join) {
+                return Ok(Some(join));
+            }
+            member = self.member_line(join, 2)?.into_iter().nth(1);
         }
-        let line = self.member_line(now, MAX_PROFILE_CHANGES)?;
-        let mut stay = line.iter().take_while(|it| it.membership() == Some(Membership::Join));
-        Ok(stay.any(|join| join.index == then.event))
+        Ok(None)
     }
 
     /// Whether stored events lead from `message` back to `member`. A guessed state does not show that by having it.

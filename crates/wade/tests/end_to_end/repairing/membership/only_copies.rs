@@ -95,6 +95,30 @@ async fn a_rejected_event_that_only_one_server_has_reaches_the_others() {
     eventually("it is stored", async || (ask().await.status == 200).then_some(())).await;
 }
 
+/// A peer takes for lost what a page lacks.
+#[tokio::test]
+async fn a_page_does_not_leave_out_a_message_whose_state_is_still_being_sought() {
+    let world = World::new();
+    let (hub, author, reader) =
+        tokio::join!(world.wade(), Puppet::new(&world), Puppet::new(&world));
+    let ada = hub.user("ada").await;
+    let room = &ada.create_public_room().await;
+    reader.join(room, hub.name()).await;
+    let pen = Pen::of(&author, &hub, &ada, room).await;
+    let lost = pen.message("Lost", &ada.say(room, "Welcome").await);
+    let child = pen.message("What follows it", lost.id().as_str());
+    push(&author, &hub, &[pdu(&child)]).await.ok();
+
+    let page = eventually("a page is given", async || {
+        let from = vec![child.id().to_owned()];
+        let request =
+            wade_protocol::backfill::Request::new(room.parse().unwrap(), from, 10_u32.into());
+        Some(reader.ask(hub.name(), request).await).filter(|answer| answer.status == 200)
+    });
+
+    assert_eq!(page.await.ok()["pdus"][0]["content"]["body"], "What follows it");
+}
+
 /// The holder has long been shown its ban, and pushes nothing. The event's own server has lost it.
 #[tokio::test]
 async fn a_banned_server_is_asked_for_an_event_that_no_member_has() {

@@ -1,12 +1,12 @@
 """Alice's server is cut off while she closes her room and speaks. Carol joins meanwhile through a plain server,
-with a slow state, and that join loses. She is invited and joins again. The history is shared, yet her scroll lacks Alice's message.
+with a slow state, and that join loses. She is invited and joins again. The history is shared, so her scroll must have Alice's message.
 Timing matters, so the story has 24 rooms. CONTROL=1: Alice does not close the room."""
 
 import asyncio
 
-from _mesh import CONTROL, Proxied, join, learns, put_state, scroll, texts
+from _mesh import CONTROL, Proxied, join, learns, put_state, scroll, sync, texts
 from case import expect, run
-from world import succeeded
+from world import need, succeeded, until
 
 ROOMS = 24
 
@@ -45,7 +45,12 @@ async def story(world):
     mesh.is_slow = False
     if not CONTROL:
         await in_each(lambda room: alice.invite(room, carol.id))
-        await asyncio.sleep(1)
+
+        # Until her server knows that she is out, a join changes nothing.
+        async def is_invited():
+            return len((await sync(carol)).get("rooms", {}).get("invite", {})) == ROOMS
+
+        need(await until(is_invited, 120), "Carol never saw all her invites")
         await in_each(lambda room: join(carol, room, home))
     await in_each(lambda room: learns(alice, room, carol, "join"))
 

@@ -1,5 +1,5 @@
 """Alice and Bob both talked during a partition, long ago. Carol joins, follows a link to a message
-from before it, and reads on to the present. She is never given most of what Bob said.
+from before it, and reads on to the present. She must be given all that Bob said too.
 CONTROL=1: there was no partition."""
 
 from _mesh import CONTROL, Mesh, join, read_on, scroll, texts
