@@ -12,7 +12,7 @@ Only the last was built. Sending it and noting that are two commits, one the roo
 So it is sent first, under a transaction ID that is its `delay_id`, and the room takes a repeat for what it is. A test kills the server five times among forty events, and each is sent once.
 
 - Each restart of a delay is a commit. That is one every few seconds for each caller, and they share commits.
-- A restore drops all that are scheduled, since any may have been cancelled in the lost time.
+- A restore [keeps those that are not due yet](bugs/a-restore-dropped-every-delayed-event.md).
 - Joins, invites, knocks and aliases are refused. They need a handshake or a look-up, and their limits would be passed by.
 - A new password drops the user's. We first missed that: a thief could schedule a hundred bans for the day after being locked out.
 - We first asked for an access token on every path. The first call through a real LiveKit showed lk-jwt-service getting 401: on MSC4140's paths it has only the `delay_id`, and Synapse takes that for proof. A caller who dropped off stayed in the call for the whole delay.

@@ -6,6 +6,7 @@ use http::StatusCode;
 use ruma::{ID_MAX_BYTES, OwnedServerName, OwnedUserId, UserId, api::error::ErrorCode};
 use tokio::sync::broadcast;
 use wade_appservices::Appservices;
+use wade_graph::Membership;
 use wade_http::{MatrixError, Result};
 use wade_store::{Batch, Store, accounts::Account};
 
@@ -76,6 +77,23 @@ impl Accounts {
         let id = user_id.clone();
         let namesakes = self.store.read(move |store| store.namesakes(&id)).await?;
         if namesakes.is_empty() { Ok(user_id) } else { Err(user_in_use()) }
+    }
+
+    /// [`Self::available`] for somebody who picks their own name. One that rooms know from before a
+    /// lost disk comes with its memberships and power, so it takes an admin's word.
+    pub async fn available_to_anyone(&self, username: &str) -> Result<OwnedUserId> {
+        let user_id = self.available(username).await?;
+        let id = user_id.clone();
+        let was_lost = move |store: &Store| -> Result<bool> {
+            Ok(store.time_since_restore()?.is_some()
+                && store.memberships(&id)?.iter().any(|it| it.membership != Membership::Invite))
+        };
+        if self.store.read(was_lost).await? {
+            let why =
+                "That name belongs to an account that was lost. Its owner can ask an admin for it";
+            return Err(MatrixError::bad_request(ErrorCode::UserInUse, why));
+        }
+        Ok(user_id)
     }
 
     /// Without a password, the account is reachable only through the session it starts with.

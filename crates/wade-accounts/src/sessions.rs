@@ -1,6 +1,6 @@
 //! Devices, each of which is one session: it exists from a login until its logout.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use http::StatusCode;
 use parking_lot::Mutex;
@@ -70,6 +70,15 @@ pub struct Sessions {
     /// That of an access token which comes with a refresh token.
     token_lifetime: Duration,
     recent: Arc<Mutex<Recent>>,
+    unsaved: Arc<Mutex<HashMap<TokenHash, Unsaved>>>,
+}
+
+/// An access token that was given out on a full disk. It works only while its refresh token does,
+/// with which the client also gets another after a restart.
+#[derive(Clone, Copy)]
+struct Unsaved {
+    refresh: TokenHash,
+    expiry: u64,
 }
 
 /// The tokens that were good when last looked up. A user's are forgotten whenever any of them ends.
@@ -82,7 +91,13 @@ struct Recent {
 impl Sessions {
     pub fn new(store: Store, device_lists: DeviceLists, token_lifetime: Duration) -> Self {
         let recent = Recent { devices: Cache::new(TOKENS_KEPT), forgotten: 0 };
-        Self { store, device_lists, token_lifetime, recent: Arc::new(recent.into()) }
+        Self {
+            store,
+            device_lists,
+            token_lifetime,
+            recent: Arc::new(recent.into()),
+            unsaved: Arc::default(),
+        }
     }
 
     pub async fn start(&self, user: &UserId, new: NewSession) -> Result<Started> {
@@ -184,6 +199,20 @@ impl Sessions {
         if known.is_some() {
             return Ok(known);
         }
+        let unsaved = self.unsaved.lock().get(&hash).copied();
+        if let Some(Unsaved { refresh, expiry }) = unsaved {
+            let found = self.store.read(move |store| store.device_with_either_token(refresh));
+            let Some((user, id)) = found.await? else { return Ok(None) };
+            let device = self.devices(&user).await?.into_iter().find(|it| it.device_id == id);
+            // Its use cannot be recorded.
+            let (token_expiry, last_seen) = (Some(expiry), now());
+            return Ok(device.map(|it| Device {
+                token_expiry,
+                last_seen,
+                has_unused_tokens: false,
+                ..it
+            }));
+        }
         let device = self.store.read(move |store| store.device_with_token(hash)).await?;
         let mut recent = self.recent.lock();
         if let Some(device) = device.clone().filter(|_| recent.forgotten == forgotten) {
@@ -199,16 +228,28 @@ impl Sessions {
         let Some((user, family)) = owner else { return Err(self.refusal(refresh_token).await?) };
         let owner = user.clone();
         refuse_if_locked(self.store.read(move |store| store.is_locked(&owner)).await?)?;
-        let (tokens, mut batch) =
+        let (mut tokens, mut batch) =
             (Tokens::new(family, Some(self.token_lifetime)), Batch::default());
         batch.refresh_tokens(used, tokens.hashes());
-        self.commit(&user, batch).await?;
+        match self.commit(&user, batch).await {
+            // Reading must go on.
+            Err(error) if error.status() == StatusCode::INSUFFICIENT_STORAGE => {
+                tokens.refresh_token = Some((refresh_token.to_owned(), self.token_lifetime));
+            }
+            outcome => outcome?,
+        }
+        let (mut unsaved, hashes) = (self.unsaved.lock(), tokens.hashes());
+        unsaved.retain(|_, it| it.refresh != used && it.expiry > now());
+        if let Some((refresh, expiry)) = hashes.refresh.filter(|(refresh, _)| *refresh == used) {
+            unsaved.insert(hashes.access, Unsaved { refresh, expiry });
+        }
         Ok(tokens)
     }
 
     /// Logs out the device that has this access token or refresh token, if there is one.
     pub async fn revoke(&self, token: &str) -> Result<()> {
         let token = hash(token);
+        let token = self.unsaved.lock().get(&token).map_or(token, |it| it.refresh);
         match self.store.read(move |store| store.device_with_either_token(token)).await? {
             Some((user, device)) => self.end(&user, |it| it == device).await,
             None => Ok(()),

@@ -1,10 +1,14 @@
 //! Turning an age into a position in the stream.
+//!
+//! Expiry cannot be undone, and the system's date can be wrong by years. So ages are measured on a clock
+//! that counts only time which has surely passed: while the server runs, and while its machine stays up.
 
-use std::time::Duration;
+use std::{fs, time::Duration};
 
 use ruma::{MilliSecondsSinceUnixEpoch, UInt};
+use tokio::time::Instant;
 use wade_rooms::{LogIndex, Result, View};
-use wade_store::{Batch, Store, StreamPosition};
+use wade_store::{Batch, ClockReading, Store, StreamPosition, Uptime};
 
 /// All that was saved up to `position` was saved by `time`.
 #[derive(Clone, Copy)]
@@ -14,37 +18,81 @@ pub(crate) struct Cutoff {
 }
 
 impl Cutoff {
-    /// `None` if nothing is known to be as old as `age`.
-    pub(crate) async fn at(store: &Store, age: Duration) -> Result<Option<Self>> {
-        let (then, now) = (ago(age), ago(Duration::ZERO));
-        let position = store.read(move |store| store.position_at(then, now)).await?;
-        let time = MilliSecondsSinceUnixEpoch(UInt::new_saturating(then));
-        Ok(position.map(|position| Self { position, time }))
-    }
-
     /// Where the room's log ended then.
     pub(crate) fn row_in(self, view: &View) -> Result<LogIndex> {
         Ok(view.mark(self.position)?.map_or(LogIndex::MIN, |mark| mark.log_end))
     }
 }
 
-/// Notes the time, unless nothing has been saved since the last note at `noted`.
-pub(crate) async fn note_time(store: &Store, noted: &mut Option<StreamPosition>) -> Result<()> {
-    if *noted != Some(store.position()) {
-        let mut batch = Batch::default();
-        batch.record_time(ago(Duration::ZERO));
-        *noted = Some(store.commit(batch).await?);
-    }
-    Ok(())
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Clock {
+    store: Store,
+    resumed: Instant,
+    /// What it had counted by then, in milliseconds.
+    resumed_from: u64,
 }
 
-/// Dates what was saved last, which would otherwise count its age from the next start.
-pub async fn note_stop(store: &Store) -> Result<()> {
-    note_time(store, &mut None).await
+impl Clock {
+    pub(crate) async fn resume(store: Store) -> Result<Self> {
+        let last = store.read(|store| store.last_clock_reading(date())).await?;
+        let stopped_for = match (last.uptime, uptime()) {
+            (Some(then), Some(now)) if then.boot == now.boot => now.ms.saturating_sub(then.ms),
+            _ => 0,
+        };
+        Ok(Self { store, resumed: Instant::now(), resumed_from: last.counted + stopped_for })
+    }
+
+    fn counted(&self) -> u64 {
+        self.resumed_from + milliseconds(self.resumed.elapsed())
+    }
+
+    /// `None` if nothing is known to be as old as `age`.
+    pub(crate) async fn cutoff(&self, age: Duration) -> Result<Option<Cutoff>> {
+        let (now, age) = (self.counted(), milliseconds(age));
+        let Some(then) = now.checked_sub(age) else { return Ok(None) };
+        let find = move |store: &Store| {
+            let Some(position) = store.position_at(then, now)? else { return Ok(None) };
+            // The date may have been ahead then, or be so now.
+            let time = store.date_at(position, then)?.min(date().saturating_sub(age));
+            let time = MilliSecondsSinceUnixEpoch(UInt::new_saturating(time));
+            Ok(Some(Cutoff { position, time }))
+        };
+        self.store.read(find).await
+    }
+
+    /// Saves the count, and dates whatever has been saved since the last note at `noted`.
+    pub(crate) async fn note_time(&self, noted: &mut Option<StreamPosition>) -> Result<()> {
+        let (mut batch, counted) = (Batch::default(), self.counted());
+        batch.set_clock_reading(ClockReading { counted, uptime: uptime() });
+        let idle_at = noted.filter(|&noted| noted == self.store.position());
+        if idle_at.is_none() {
+            batch.record_time(counted, date());
+        }
+        let position = self.store.commit(batch).await?;
+        // Another batch may have come in between, and still lack its date.
+        *noted = idle_at.is_none_or(|at| at.0 + 1 == position.0).then_some(position);
+        Ok(())
+    }
+
+    /// Dates what was saved last, which would otherwise count its age from the next start.
+    pub async fn note_stop(&self) -> Result<()> {
+        self.note_time(&mut None).await
+    }
+}
+
+/// `None` where the system does not say.
+fn uptime() -> Option<Uptime> {
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    let seconds: f64 = fs::read_to_string("/proc/uptime").ok()?.split(' ').next()?.parse().ok()?;
+    Some(Uptime { boot: boot.trim().to_owned(), ms: (seconds * 1000.0) as u64 })
 }
 
 /// In milliseconds since 1970.
-pub(crate) fn ago(age: Duration) -> u64 {
-    let now = u64::from(MilliSecondsSinceUnixEpoch::now().get());
-    now.saturating_sub(age.as_millis().try_into().unwrap_or(u64::MAX))
+fn date() -> u64 {
+    MilliSecondsSinceUnixEpoch::now().get().into()
+}
+
+fn milliseconds(time: Duration) -> u64 {
+    time.as_millis().try_into().unwrap_or(u64::MAX)
 }

@@ -10,7 +10,7 @@ mod service;
 mod sweeper;
 
 pub use self::{
-    clock::note_stop,
+    clock::Clock,
     policy::{Budget, Policy},
     service::{Parts, start},
 };

@@ -13,7 +13,7 @@ use wade_store::{Store, StreamPosition};
 use crate::{
     Budget, Policy,
     budget::{self, Holding},
-    clock::{self, Cutoff},
+    clock::{Clock, Cutoff},
     sweeper::Sweeper,
 };
 
@@ -30,18 +30,34 @@ pub struct Parts {
     pub delivery: Delivery,
 }
 
-pub fn start(policy: Policy, Parts { store, rooms, media, delivery }: Parts) {
+pub async fn start(
+    policy: Policy,
+    Parts { store, rooms, media, delivery }: Parts,
+) -> Result<Clock> {
     if policy.budget.is_some() && media.settings().total_quota_bytes.is_none() {
         tracing::warn!("without `media.total_quota_mib`, uploads come on top of the disk budget");
     }
     let sweeper = Sweeper::new(delivery);
     let (noted, warned, measure_after) = (None, None, Instant::now());
-    let service = Service { policy, store, rooms, media, sweeper, noted, warned, measure_after };
+    let clock = Clock::resume(store.clone()).await?;
+    let service = Service {
+        policy,
+        clock: clock.clone(),
+        store,
+        rooms,
+        media,
+        sweeper,
+        noted,
+        warned,
+        measure_after,
+    };
     wade_tasks::spawn_service("retention", service.run());
+    Ok(clock)
 }
 
 struct Service {
     policy: Policy,
+    clock: Clock,
     store: Store,
     rooms: Rooms,
     media: Media,
@@ -77,9 +93,10 @@ impl Service {
     }
 
     async fn apply_ages(&mut self) -> Result<()> {
-        clock::note_time(&self.store, &mut self.noted).await?;
+        self.clock.note_time(&mut self.noted).await?;
         if let Some(age) = self.policy.remote_media_for
-            && let Err(error) = self.media.expire_unused_since(clock::ago(age)).await
+            && let Some(cutoff) = self.clock.cutoff(age).await?
+            && let Err(error) = self.media.expire_unused_since(cutoff.time.get().into()).await
         {
             tracing::warn!("old files stay for now: {error}");
         }
@@ -93,7 +110,7 @@ impl Service {
     }
 
     async fn expire_messages(&self, age: Duration) -> Result<()> {
-        let Some(cutoff) = Cutoff::at(&self.store, age).await? else { return Ok(()) };
+        let Some(cutoff) = self.clock.cutoff(age).await? else { return Ok(()) };
         let mut has_moved = false;
         for room in self.rooms.all() {
             let row = room.read(move |view| cutoff.row_in(view)).await?;
@@ -110,7 +127,7 @@ impl Service {
 
     /// Says whether anything may have been erased.
     async fn erase_redacted(&self) -> Result<bool> {
-        let cutoff = Cutoff::at(&self.store, self.policy.redacted_for).await?;
+        let cutoff = self.clock.cutoff(self.policy.redacted_for).await?;
         let Some(Cutoff { position, .. }) = cutoff else { return Ok(false) };
         let due = self.store.read(move |store| store.rooms_with_erasures(position)).await?;
         for room in due.iter().filter_map(|&number| self.rooms.numbered(number)) {
@@ -180,8 +197,8 @@ impl Service {
     /// Says whether any room could.
     async fn give_up_rows(&mut self, budget: Budget, used: u64) -> Result<bool> {
         // A long series of these must not leave the messages that come meanwhile without a time.
-        clock::note_time(&self.store, &mut self.noted).await?;
-        let cutoff = Cutoff::at(&self.store, budget.messages_at_least).await?;
+        self.clock.note_time(&mut self.noted).await?;
+        let cutoff = self.clock.cutoff(budget.messages_at_least).await?;
         let Some(cutoff) = cutoff else { return Ok(false) };
         let [mut joined, mut gone] = <[HashMap<_, Vec<_>>; 2]>::default();
         for (user, room, is_joined) in self.store.read(Store::all_ever_joined).await? {

@@ -1,7 +1,7 @@
 //! Events that our users have asked us to send later. Times are in milliseconds.
 
 use ruma::{DeviceId, OwnedRoomId, OwnedUserId, UserId};
-use serde_json::value::RawValue;
+use serde_json::{json, value::RawValue};
 
 use crate::{Batch, Result, Store, value::params};
 
@@ -152,8 +152,14 @@ impl Batch {
         );
     }
 
-    /// After a restore, any of them may have been sent or cancelled in the time that is lost.
-    pub fn drop_scheduled_events(&mut self) {
-        self.push("DELETE FROM delayed_events WHERE outcome IS NULL", params![]);
+    /// After a restore, those that are due by `now` may have been sent in the time that is lost. They
+    /// end in an error, so that none goes out twice and their senders can still read them.
+    pub fn give_up_overdue_events(&mut self, now: u64) {
+        let why = "The server was restored from a backup, and cannot tell whether this was sent";
+        let outcome =
+            json!({ "error": { "errcode": "M_UNKNOWN", "error": why }, "finalised_ts": now });
+        let sql =
+            "UPDATE delayed_events SET outcome = ?1, due = ?2 WHERE outcome IS NULL AND due <= ?2";
+        self.push(sql, params![outcome.to_string(), now]);
     }
 }

@@ -18,7 +18,7 @@ pub struct BegunJoin {
     pub content: CanonicalJsonObject,
 }
 
-/// The end of an invite or a knock, which the room has yet to be told of.
+/// The end of an invite, of a knock or of a stay in a purged room, which the room has yet to be told of.
 #[derive(Clone, Debug)]
 pub struct UnheardLeave {
     pub room: OwnedRoomId,

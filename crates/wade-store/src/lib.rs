@@ -70,6 +70,7 @@ pub use self::{
     runs::{Loss, Moment},
     sqlite::{Sqlite, SqliteFile, read_slowly_on_this_thread},
     store::Store,
+    stream_times::{ClockReading, Uptime},
     tables::Limits,
     value::Value,
 };

@@ -63,6 +63,12 @@ impl Store {
         Ok(self.runs.iter().any(|run| run.start > shared && noted.contains(&run.number)))
     }
 
+    /// Whether the run before this one has noted a restore.
+    pub fn follows_a_restore(&self) -> Result<bool> {
+        let noted = self.restored_runs()?;
+        Ok(self.runs.iter().nth_back(1).is_some_and(|run| noted.contains(&run.number)))
+    }
+
     fn restored_runs(&self) -> Result<Vec<u64>> {
         self.values("SELECT run FROM restores", params![])
     }

@@ -2,6 +2,7 @@
 
 mod file;
 mod frames;
+mod recovery;
 mod seal;
 mod space;
 
@@ -13,7 +14,7 @@ use std::{
 
 use parking_lot::{Condvar, Mutex};
 use rusqlite::{
-    Connection, ErrorCode, OpenFlags, ToSql, TransactionBehavior,
+    Connection, DEFAULT_NAME, ErrorCode, FileControl, OpenFlags, ToSql, TransactionBehavior,
     config::DbConfig,
     ffi, params_from_iter,
     types::{Assign, ValueRef},
@@ -53,6 +54,8 @@ pub struct Sqlite {
 impl Sqlite {
     /// Its name in a data folder. SQLite keeps further files beside it, whose names begin alike.
     pub const FILE: &str = "wade.sqlite";
+    pub const LOG_FILE: &str = "wade.sqlite-wal";
+    pub const LOG_INDEX_FILE: &str = "wade.sqlite-shm";
 
     pub fn open(path: &Path) -> Result<Self> {
         Ok(Self {
@@ -113,6 +116,10 @@ pub fn read_slowly_on_this_thread() {
 
 fn connect(path: &Path, settings: &str) -> Result<Connection> {
     let connection = seal::open(path, OpenFlags::default())?;
+    // The log's index keeps its space while the server is stopped, since nothing is read without one.
+    if connection.path().is_some_and(|path| !path.is_empty()) {
+        connection.file_control(DEFAULT_NAME, FileControl::PersistWal(&mut 1))?;
+    }
     space::make_shrinkable_if_new(&connection)?;
     connection.execute_batch(settings)?;
     // Otherwise a statement is compiled again whenever its `LIMIT` is bound.
@@ -230,6 +237,8 @@ impl From<rusqlite::Error> for Error {
             Some((ErrorCode::ConstraintViolation | ErrorCode::TooBig, _)) => {
                 Self::Refused(error.to_string())
             }
+            // The log's index could not grow.
+            Some((_, code)) if code.get() == ffi::SQLITE_IOERR_SHMSIZE => Self::Full,
             Some((ErrorCode::DiskFull, _)) => Self::Full,
             Some((ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase, _)) => Self::damaged(error),
             _ => Self::Failed(error.to_string()),

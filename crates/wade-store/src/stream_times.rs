@@ -1,25 +1,67 @@
 //! When this server saved what, by its own clock. An event's timestamp is only its sender's claim.
+//!
+//! Each note has the system's date and a *counted* time, which never jumps. Both are in milliseconds.
 
 use crate::{Batch, Result, Store, StreamPosition, value::params};
 
+/// What lets the count go on after a restart.
+pub struct ClockReading {
+    pub counted: u64,
+    pub uptime: Option<Uptime>,
+}
+
+/// How long a machine has been up.
+pub struct Uptime {
+    /// It differs for each start of each machine.
+    pub boot: String,
+    pub ms: u64,
+}
+
 impl Store {
-    /// The last position that is known to have been reached by `time`, in milliseconds since 1970.
+    /// The last position that is known to have been reached by the counted `time`.
     ///
-    /// A clock that was once wrong misleads it in neither direction: a time after `now` is ignored,
-    /// and so is an early one that follows a later one.
+    /// Earlier builds noted only dates. One that was wrong misleads it in neither direction: a time
+    /// after `now` is ignored, and so is an early one that follows a later one.
     pub fn position_at(&self, time: u64, now: u64) -> Result<Option<StreamPosition>> {
-        let sql = "SELECT MAX(position) FROM stream_times WHERE time <= ?1 AND position < (
+        let sql = "SELECT MAX(position) FROM stream_times WHERE counted <= ?1 AND position < (
                        SELECT COALESCE(MIN(position), ?3) FROM stream_times
-                       WHERE time > ?1 AND time <= ?2
+                       WHERE counted > ?1 AND counted <= ?2
                    )";
         Ok(self.value(sql, params![time, now, StreamPosition(u64::MAX)])?.flatten())
+    }
+
+    /// The date at a `counted` time, going by the note at its [position](Self::position_at).
+    pub fn date_at(&self, position: StreamPosition, counted: u64) -> Result<u64> {
+        let sql = "SELECT time - counted + ?2 FROM stream_times WHERE position = ?1";
+        Ok(self.value(sql, params![position, counted])?.unwrap_or(0))
+    }
+
+    /// The count begins at an earlier build's last note, and no later than the present `date`.
+    pub fn last_clock_reading(&self, date: u64) -> Result<ClockReading> {
+        let sql = "SELECT counted, boot, uptime FROM clock_reading";
+        if let Some((counted, boot, ms)) = self.row(sql, params![])? {
+            let uptime = Option::zip(boot, ms).map(|(boot, ms)| Uptime { boot, ms });
+            return Ok(ClockReading { counted, uptime });
+        }
+        let sql = "SELECT counted FROM stream_times ORDER BY position DESC LIMIT 1";
+        let counted = self.value(sql, params![])?.unwrap_or(date).min(date);
+        Ok(ClockReading { counted, uptime: None })
     }
 }
 
 impl Batch {
-    /// Records that the stream has come as far as this batch at `now`.
-    pub fn record_time(&mut self, now: u64) {
-        self.push_at_position("INSERT INTO stream_times VALUES (?2, ?1)", params![now]);
+    /// Records that the stream has come as far as this batch by now.
+    pub fn record_time(&mut self, counted: u64, date: u64) {
+        self.push_at_position(
+            "INSERT INTO stream_times VALUES (?3, ?1, ?2)",
+            params![date, counted],
+        );
+    }
+
+    pub fn set_clock_reading(&mut self, ClockReading { counted, uptime }: ClockReading) {
+        let (boot, ms) = uptime.map(|Uptime { boot, ms }| (boot, ms)).unzip();
+        self.push("DELETE FROM clock_reading", params![]);
+        self.push("INSERT INTO clock_reading VALUES (?1, ?2, ?3)", params![counted, boot, ms]);
     }
 }
 
@@ -44,7 +86,7 @@ mod tests {
 
     fn record(store: &Store, time: u64) -> StreamPosition {
         let mut batch = Batch::default();
-        batch.record_time(time);
+        batch.record_time(time, time);
         store.commit_blocking(batch).expect("it is saved")
     }
 }

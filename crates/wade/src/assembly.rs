@@ -18,7 +18,6 @@ use wade_tasks::{Backoff, spawn};
 use crate::{
     data_dir::{ADMIN_TOKEN_FILE, OPERATOR_TOKEN_FILE, PEPPER_FILE, REGISTRATION_TOKEN_FILE},
     home::Home,
-    last_commit::LastCommit,
     secrets::{new_token, parse_pepper},
     settings::{self, RegistrationMode, Settings},
     storage::Storage,
@@ -28,6 +27,7 @@ pub(crate) struct Assembled {
     pub client_api: Router,
     pub federation_api: Router,
     pub monitor: Arc<Monitor>,
+    pub clock: wade_retention::Clock,
 }
 
 /// Builds the client API and the federation API, and starts the work behind them.
@@ -56,9 +56,6 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
     let servers = outgoing.servers.clone();
     let transport = Transport::new(identity.clone(), outgoing)?;
     let rooms = home.open_rooms().await?;
-    if let Some(last_commit) = LastCommit::of(storage) {
-        spawn(last_commit.follow(store.clone()));
-    }
     spawn(erase_purged_rooms(store.clone()));
     let features = Features::start(
         &identity.server_name,
@@ -85,7 +82,8 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
     let (media, delivery) = (features.media.clone(), federation.delivery());
     let kept =
         wade_retention::Parts { store: store.clone(), rooms: rooms.clone(), media, delivery };
-    wade_retention::start(settings.retention, kept);
+    let clock = wade_retention::start(settings.retention, kept).await;
+    let clock = clock.with_context(|| storage.cannot_use())?;
 
     let activity = Activity::default();
     let monitor = Arc::new(Monitor {
@@ -159,7 +157,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
     let client_api = wade_http::allow_browsers(wade_admin::router(admin_services, router));
     let [client_api, federation_api] =
         [client_api, federation.router()].map(|api| activity.observe(api));
-    Ok(Assembled { client_api, federation_api, monitor })
+    Ok(Assembled { client_api, federation_api, monitor, clock })
 }
 
 async fn erase_purged_rooms(store: Store) {

@@ -11,6 +11,7 @@ use ruma::ServerName;
 use wade_store::{Sqlite, SqliteFile, media::UploadedFile};
 
 use crate::{
+    damaged_log,
     data_dir::{DataDir, LASTING_SECRETS, RESTORED_FILE, ensure_on_sqlite},
     settings::Settings,
     uploads,
@@ -100,10 +101,15 @@ fn copy(
 
     let to = DataDir::open(to)?;
     // Even a log without its database would be played into the new one.
-    for name in [Sqlite::FILE, &format!("{}-wal", Sqlite::FILE)] {
+    for name in [Sqlite::FILE, Sqlite::LOG_FILE] {
         let old = to.path().join(name);
         ensure!(!old.try_exists()?, "{} exists, and is not overwritten", old.display());
     }
+    // First, so that no server starts on what an interrupted restore has left.
+    if purpose == Purpose::Restore {
+        to.create(RESTORED_FILE, |_| Ok(()))?;
+    }
+    damaged_log::check_unlocked(from).with_context(cannot_use)?;
     database.check().with_context(cannot_use)?;
     for name in LASTING_SECRETS {
         let (secret, kept) = (from.join(name), to.path().join(name));
@@ -113,9 +119,6 @@ fn copy(
             let is_same = fs::read(&secret)? == fs::read(&kept)?;
             ensure!(is_same, "{} is not this server's, and is not overwritten", kept.display());
         }
-    }
-    if purpose == Purpose::Restore {
-        to.create(RESTORED_FILE, |_| Ok(()))?;
     }
     to.create(Sqlite::FILE, |draft| {
         database.copy_to(draft)?;

@@ -29,7 +29,7 @@ pub(crate) async fn restored(settings: &Settings, backup: Option<&Path>) -> Resu
 
 /// `wade sign-anyway`, for one room or for all.
 pub(crate) async fn sign_anyway(settings: &Settings, room: Option<OwnedRoomId>) -> Result<()> {
-    let home = Home::open(existing_storage(settings)?, &settings.server_name).await?;
+    let home = Home::open_stopped(existing_storage(settings)?, &settings.server_name).await?;
     let rooms = home.open_rooms().await?;
     let chosen = match room {
         Some(id) => vec![rooms.get(&id).with_context(|| format!("there is no room {id}"))?],

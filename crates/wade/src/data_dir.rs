@@ -18,7 +18,7 @@ pub(crate) const ON_POSTGRES_FILE: &str = "on-postgresql";
 /// What `wade migrate` leaves of the database.
 pub(crate) const MIGRATED_FILE: &str = "migrated.sqlite";
 pub(crate) const SIGNING_KEY_FILE: &str = "signing.key";
-/// Says that the signing key was made here, and has had no database yet.
+/// Says that the signing key has had no database yet. Whoever brings a new key of their own makes it.
 pub(crate) const UNUSED_KEY_FILE: &str = "key-is-unused";
 pub(crate) const REGISTRATION_TOKEN_FILE: &str = "registration.token";
 /// What Synapse added to passwords before hashing them. Only a server that was imported may have it.

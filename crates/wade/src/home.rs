@@ -3,15 +3,16 @@
 use std::{fs, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use ruma::ServerName;
+use ruma::{MilliSecondsSinceUnixEpoch, ServerName};
 use wade_graph::Identity;
 use wade_rooms::Rooms;
 use wade_store::{Batch, Store};
 
 use crate::{
+    damaged_log,
     data_dir::{RESTORED_FILE, SIGNING_KEY_FILE, UNUSED_KEY_FILE},
     last_commit::LastCommit,
-    secrets::{is_key_of_a_homeserver, new_signing_key},
+    secrets::new_signing_key,
     storage::Storage,
 };
 
@@ -26,6 +27,19 @@ impl Home {
         Self::open_with(storage, server_name, Storage::open_store).await
     }
 
+    /// For a command that leaves the server stopped. The waits that follow a restore must not run out
+    /// while no peer can call.
+    pub(crate) async fn open_stopped(storage: Storage, server_name: &ServerName) -> Result<Self> {
+        let home = Self::open(storage, server_name).await?;
+        let Self { store, storage, .. } = &home;
+        if store.follows_a_restore()? && !LastCommit::of(storage).shows_new_loss(store)? {
+            let mut batch = Batch::default();
+            store.note_restore(&mut batch);
+            store.commit(batch).await.with_context(|| storage.cannot_use())?;
+        }
+        Ok(home)
+    }
+
     pub(crate) async fn open_with(
         storage: Storage,
         server_name: &ServerName,
@@ -33,6 +47,15 @@ impl Home {
     ) -> Result<Self> {
         let path = storage.folder.path().join(SIGNING_KEY_FILE).display().to_string();
         let has_run = storage.has_run()?;
+        let restored = storage.folder.path().join(RESTORED_FILE);
+        let is_restored = restored.try_exists()?;
+        ensure!(
+            has_run || !is_restored,
+            "the restore into {storage} is not complete; run `wade restore` again, or remove {} to \
+             start without any data",
+            restored.display()
+        );
+        damaged_log::check(&storage.folder)?;
         if !has_run {
             storage.folder.note_if_keyless()?;
         }
@@ -61,7 +84,7 @@ impl Home {
             None => {
                 let mut batch = Batch::default();
                 batch.set_owner(server_name);
-                if is_key_of_a_homeserver(&key) && !unused_key.try_exists()? {
+                if !unused_key.try_exists()? {
                     tracing::warn!(
                         "{path} is older than the database, so rooms may have been lost"
                     );
@@ -69,6 +92,16 @@ impl Home {
                 }
                 store.commit(batch).await?;
             }
+        }
+        // PostgreSQL may have failed over, with no operator at hand. See `open_rooms`.
+        if storage.lease().is_none() && !is_restored {
+            let has_gone_back = LastCommit::of(&storage).shows_new_loss(&store);
+            ensure!(
+                !has_gone_back.with_context(|| storage.cannot_use())?,
+                "{storage} has lost commits; if its `-wal` file was left behind, put that back; \
+                 otherwise {}",
+                damaged_log::ADVICE
+            );
         }
         if unused_key.try_exists()? {
             fs::remove_file(unused_key)?;
@@ -87,7 +120,7 @@ impl Home {
         let restored = storage.folder.path().join(RESTORED_FILE);
         let is_restored = restored.try_exists()?;
         let last_commit = LastCommit::of(storage);
-        let has_gone_back = last_commit.as_ref().map_or(Ok(false), |it| it.shows_new_loss(store));
+        let has_gone_back = last_commit.shows_new_loss(store);
         let has_gone_back = has_gone_back.with_context(|| storage.cannot_use())?;
         if has_gone_back && !is_restored {
             tracing::error!("the database has lost commits, and is treated as a restored backup");
@@ -95,7 +128,7 @@ impl Home {
         if is_restored || has_gone_back || storage.has_lost_commits()? {
             let mut batch = Batch::default();
             batch.distrust_restored_keys();
-            batch.drop_scheduled_events();
+            batch.give_up_overdue_events(MilliSecondsSinceUnixEpoch::now().get().into());
             store.note_restore(&mut batch);
             store.commit(batch).await.with_context(|| storage.cannot_use())?;
             for room in rooms.all() {
@@ -103,7 +136,7 @@ impl Home {
             }
             // Last, so that a crash has it all done again.
             storage.forget_lost_commits()?;
-            last_commit.inspect(|it| it.note(store));
+            last_commit.note(store);
             if is_restored {
                 fs::remove_file(restored)?;
             }

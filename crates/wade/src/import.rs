@@ -19,7 +19,7 @@ pub(crate) async fn import(settings: Settings, path: &Path) -> Result<()> {
     let mut events =
         EventFile::open(path).with_context(|| format!("cannot read {}", path.display()))?;
     let storage = Storage::open(DataDir::open(&settings.data_dir)?, settings.postgres.as_ref())?;
-    let home = Home::open(storage, &settings.server_name).await?;
+    let home = Home::open_stopped(storage, &settings.server_name).await?;
 
     let unreadable = |error: io::Error| wade_rooms::Error::Invalid(error.to_string());
     let outcome = tokio::task::block_in_place(|| {

@@ -1,5 +1,5 @@
-//! A note outside PostgreSQL of how far the database had come, by which the next start can tell that it
-//! has gone back. SQLite's database is in the same folder, and would go back with the note.
+//! A note outside the database of how far that had come, by which the next start can tell that it has
+//! gone back. If the whole data folder goes back with the database, the note shows nothing.
 
 use std::{
     fs::{self, File},
@@ -16,8 +16,12 @@ const FILE: &str = "last-commit";
 pub(crate) struct LastCommit(PathBuf);
 
 impl LastCommit {
-    pub(crate) fn of(storage: &Storage) -> Option<Self> {
-        storage.lease().map(|_| Self(storage.folder.path().join(FILE)))
+    pub(crate) fn of(storage: &Storage) -> Self {
+        Self(storage.folder.path().join(FILE))
+    }
+
+    pub(crate) fn forget(&self) -> std::io::Result<()> {
+        if self.0.try_exists()? { fs::remove_file(&self.0) } else { Ok(()) }
     }
 
     /// Whether it shows a loss that no process has dealt with. A standby's note may be from before a restore.

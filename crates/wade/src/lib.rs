@@ -7,6 +7,7 @@ mod assembly;
 mod availability;
 mod backup;
 mod catching_up;
+mod damaged_log;
 mod data_dir;
 mod disk;
 mod doctor;

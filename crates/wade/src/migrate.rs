@@ -26,6 +26,7 @@ pub(crate) fn migrate(settings: &Settings) -> Result<()> {
     }
     ensure!(path.try_exists()?, "there is no {} to move", path.display());
     let folder = DataDir::open(&settings.data_dir)?;
+    crate::damaged_log::check(&folder)?;
     let cannot_read = || format!("cannot use {}", path.display());
     // Opening the store brings the schema up to date, and closing it empties SQLite's log.
     let owner = Store::open_in(folder.path()).and_then(|store| store.owner());
@@ -67,6 +68,10 @@ pub(crate) fn migrate(settings: &Settings) -> Result<()> {
     drop(source);
     // Before this the server starts only on SQLite, and after it only on PostgreSQL.
     folder.rename(Sqlite::FILE, MIGRATED_FILE)?;
+    for name in [Sqlite::LOG_FILE, Sqlite::LOG_INDEX_FILE] {
+        // They hold nothing by now.
+        std::fs::remove_file(folder.path().join(name)).ok();
+    }
     Storage::on_postgres(folder, postgres)
         .context("run `wade migrate` again to finish the move")?;
     println!("Moved {} to {address}: {rows} rows copied and verified", settings.server_name);

@@ -21,7 +21,7 @@ use crate::{
 pub(crate) async fn rotate_key(settings: &Settings) -> Result<()> {
     let storage = Storage::open(DataDir::open(&settings.data_dir)?, settings.postgres.as_ref())?;
     ensure!(storage.has_run()?, "no server has run on {storage}, so it has no key to retire");
-    let home = Home::open(storage, &settings.server_name).await?;
+    let home = Home::open_stopped(storage, &settings.server_name).await?;
     record_keys(&home).await?;
     let key = new_signing_key();
     home.storage.replace_secret(SIGNING_KEY_FILE, &key)?;

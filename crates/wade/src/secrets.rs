@@ -4,8 +4,6 @@ use rand::distr::{Alphanumeric, SampleString};
 use ruma::serde::{Base64, base64::Standard};
 
 const KEY_VERSION_LENGTH: usize = 8;
-/// Without its prefix.
-const SYNAPSES_KEY_VERSION_LENGTH: usize = 4;
 
 /// A registration token.
 pub(crate) fn new_token() -> String {
@@ -18,17 +16,6 @@ pub(crate) fn new_signing_key() -> String {
     let version = Alphanumeric.sample_string(&mut rand::rng(), KEY_VERSION_LENGTH);
     let seed = Base64::<Standard, _>::new(rand::random::<[u8; 32]>());
     format!("ed25519 {version} {seed}")
-}
-
-/// Whether it looks like a [`new_signing_key`] or like one of Synapse's. A homeserver makes a key for a
-/// database, whereas an operator may make one long before there is any.
-pub(crate) fn is_key_of_a_homeserver(key: &str) -> bool {
-    let version = key.split_whitespace().nth(1).unwrap_or_default();
-    let (random, length) = match version.strip_prefix("a_") {
-        Some(random) => (random, SYNAPSES_KEY_VERSION_LENGTH),
-        None => (version, KEY_VERSION_LENGTH),
-    };
-    random.len() == length && random.bytes().all(|it| it.is_ascii_alphanumeric())
 }
 
 /// As a JSON string, since a pepper may begin or end with white space.

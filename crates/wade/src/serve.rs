@@ -16,6 +16,7 @@ use crate::{
     disk, health,
     home::Home,
     https::Https,
+    last_commit::LastCommit,
     listener::Listener,
     memory,
     metrics::Metrics,
@@ -62,7 +63,9 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
 
     let (peers_too, clients_too) =
         (settings.client_serves_federation, settings.federation.serve_clients);
-    let Assembled { client_api, federation_api, monitor } = assemble(settings, &home).await?;
+    let Assembled { client_api, federation_api, monitor, clock } =
+        assemble(settings, &home).await?;
+    wade_tasks::spawn(LastCommit::of(&home.storage).follow(home.store.clone()));
     wade_tasks::spawn_worker("measuring the disk", disk::measure(space, monitor.clone()));
     let both = one_port(client_api.clone(), federation_api.clone());
     let client_api = if peers_too { both.clone() } else { client_api };
@@ -98,10 +101,7 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
             outcome
         },
     );
-    if !matches!(
-        timeout(TIME_TO_NOTE_STOP, wade_retention::note_stop(&home.store)).await,
-        Ok(Ok(()))
-    ) {
+    if !matches!(timeout(TIME_TO_NOTE_STOP, clock.note_stop()).await, Ok(Ok(()))) {
         tracing::debug!("the latest messages will count their age from the next start");
     }
     outcome

@@ -8,7 +8,10 @@ use wade_store::{
     postgres::{Address, Lease, Postgres},
 };
 
-use crate::data_dir::{DataDir, MIGRATED_FILE, ensure_on_sqlite};
+use crate::{
+    data_dir::{DataDir, MIGRATED_FILE, ensure_on_sqlite},
+    last_commit::LastCommit,
+};
 
 /// No other process uses it for as long as this value lives. It is displayed as its database.
 pub(crate) struct Storage {
@@ -27,7 +30,11 @@ impl Storage {
 
     pub(crate) fn local(folder: DataDir) -> Result<Self> {
         ensure_on_sqlite(folder.path())?;
-        Ok(Self { folder, postgres: None })
+        let storage = Self { folder, postgres: None };
+        if !storage.has_run()? {
+            LastCommit::of(&storage).forget().with_context(|| storage.cannot_use())?;
+        }
+        Ok(storage)
     }
 
     pub(crate) fn on_postgres(folder: DataDir, postgres: Postgres) -> Result<Self> {

@@ -78,6 +78,7 @@ impl Node {
         let key = Key::current(template.seed, &part.name);
         fs::create_dir_all(&data_dir)?;
         fs::write(data_dir.join(KEY_FILE), key.to_file_contents())?;
+        fs::write(data_dir.join("key-is-unused"), "")?;
         fs::write(folder.join("ca.pem"), template.authority.certificate_pem())?;
         fs::write(folder.join("cert.pem"), identity.certificate_pem)?;
         fs::write(folder.join("key.pem"), identity.key_pem)?;
@@ -145,7 +146,11 @@ impl Node {
     /// Gives each of its users an account, or a new one after the disk was lost.
     pub(crate) async fn register_users(&self) -> Result<()> {
         for localpart in &self.localparts {
-            let user = self.register(localpart).await?;
+            let user = match self.register(localpart).await {
+                // Only the operator can give out the name of a lost account.
+                Err(error) => self.register_admin(localpart, SHARED_SECRET).await.or(Err(error))?,
+                Ok(user) => user,
+            };
             self.users.write().insert(localpart.clone(), user);
         }
         Ok(())

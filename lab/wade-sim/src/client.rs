@@ -19,6 +19,7 @@ use crate::{
 
 /// Longer than any sync waits.
 const TIMEOUT: Duration = Duration::from_mins(11);
+pub(crate) const OPERATOR_TOKEN: &str = "operator";
 
 #[derive(Debug)]
 pub(crate) enum Failure {
@@ -69,8 +70,29 @@ impl Client {
     /// Without a password, whose hash would cost more than all else.
     pub(crate) async fn register(&self) -> Result<(), Failure> {
         let request = json!({ "username": self.localpart, "auth": { "type": "m.login.dummy" } });
-        self.token.replace(text(&self.post("/register", request).await?["access_token"]));
+        let session = match self.post("/register", request).await {
+            Err(Failure::Refused { error, .. }) if error.contains("was lost") => {
+                self.reclaim().await?
+            }
+            answer => answer?,
+        };
+        self.token.replace(text(&session["access_token"]));
         Ok(())
+    }
+
+    /// Has the operator make an account anew that was lost with a disk, and logs in.
+    async fn reclaim(&self) -> Answer {
+        let (operator, password) =
+            (Self::new("operator", self.host, &self.network), "a new password");
+        operator.token.replace(OPERATOR_TOKEN.to_owned());
+        let path = format!("/_synapse/admin/v2/users/{}", escape(&self.id));
+        operator.put(&path, json!({ "password": password })).await?;
+        let user = json!({ "type": "m.id.user", "user": self.id });
+        self.post(
+            "/login",
+            json!({ "type": "m.login.password", "identifier": user, "password": password }),
+        )
+        .await
     }
 
     pub(crate) async fn get(&self, path: &str) -> Answer {
@@ -98,9 +120,10 @@ impl Client {
     }
 
     async fn exchange(&self, method: Method, path: &str, body: Bytes) -> Result<(u16, Value)> {
+        let api = if path.starts_with("/_") { "" } else { "/_matrix/client/v3" };
         let request = Request::builder()
             .method(method)
-            .uri(format!("/_matrix/client/v3{path}"))
+            .uri(format!("{api}{path}"))
             .header(header::AUTHORIZATION, format!("Bearer {}", self.token.borrow()))
             .body(Full::new(body))?;
         let socket = self.network.open(self.device, Route::Local, (self.host, Api::Client))?;

@@ -84,6 +84,8 @@ impl Server {
         fs::create_dir(&data)?;
         let seed = Base64::<Standard, _>::new(key);
         fs::write(data.join("signing.key"), format!("ed25519 {KEY_VERSION} {seed}"))?;
+        fs::write(data.join("key-is-unused"), "")?;
+        fs::write(data.join("operator.token"), crate::client::OPERATOR_TOKEN)?;
         let text = format!(
             "server_name = '{name}'
             data_dir = '{name}'

@@ -126,7 +126,8 @@ pub(crate) async fn register(
     limiters.registrations.admit(&address)?;
     let session = applications.complete(&mut request)?;
     // Before the challenge, so that nobody passes it only to learn that the name is taken.
-    let user_id = accounts.available(&request.username.clone().unwrap_or_else(random_word)).await?;
+    let user_id =
+        accounts.available_to_anyone(&request.username.clone().unwrap_or_else(random_word)).await?;
     let password = request.password.clone();
     let admitted = match &request.auth {
         Some(auth) => settings.registration.admit(auth, &accounts, &tokens).await?,
@@ -173,7 +174,7 @@ pub(crate) async fn availability(
     request: availability::Request,
 ) -> Result<availability::Response> {
     settings.registration.stage()?;
-    accounts.available(&request.username).await?;
+    accounts.available_to_anyone(&request.username).await?;
     Ok(availability::Response::new(true))
 }
 

@@ -173,7 +173,7 @@ impl Visits {
             other => other.admit_token(token, accounts, &self.tokens).await?,
         };
         let admitted = admitted.ok_or_else(|| MatrixError::forbidden("That token is not valid"))?;
-        let user_id = accounts.available(name).await?;
+        let user_id = accounts.available_to_anyone(name).await?;
         admitted.create(accounts, &self.tokens, &user_id, Some(password.clone())).await?;
         Ok(Identified { proof: accounts.prove(&user_id, password).await?, user_id })
     }

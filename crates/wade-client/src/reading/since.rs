@@ -53,6 +53,9 @@ impl Since {
             }));
         }
         let Some(token) = Token::parse(Some(text), store)? else { return Ok(None) };
+        // Our own tokens have four parts at most.
+        let imported_after = text.split('_').nth(6).and_then(|number| number.parse().ok());
+        let unsent = Unsent { imported_after, ..unsent };
         let latest_lost_date = next().unwrap_or(0);
         Ok(Some(Self {
             token,

@@ -12,6 +12,8 @@ pub(crate) struct Unsent {
     pub receipts_after: Option<StreamPosition>,
     /// The number of the first to-device message that a full disk kept us from postponing.
     pub to_device_from: Option<u64>,
+    /// Only in a token of Synapse's: the last of its to-device messages that the client was given.
+    pub imported_after: Option<u64>,
 }
 
 impl Unsent {
@@ -22,7 +24,7 @@ impl Unsent {
         let (text, memberships_after) = split_off_number(text, 'M');
         let [receipts_after, memberships_after] =
             [receipts_after, memberships_after].map(|it| it.map(StreamPosition));
-        (text, Self { memberships_after, receipts_after, to_device_from })
+        (text, Self { memberships_after, receipts_after, to_device_from, imported_after: None })
     }
 
     pub(crate) fn is_empty(self) -> bool {

@@ -64,6 +64,7 @@ pub(super) fn answer(
     let received = Received {
         until: ask.acknowledged().unwrap_or_default(),
         unsent_from: ask.unsent.to_device_from,
+        imported_until: ask.unsent.imported_after,
     };
     let to_device = sources.encryption.to_device(snapshot, &ask.session, received)?;
     Ok(Response {
@@ -77,6 +78,7 @@ pub(super) fn answer(
                 memberships_after: since.filter(|_| owes_memberships),
                 receipts_after: receipts.unsent_after(),
                 to_device_from: to_device.unsent_from,
+                imported_after: None,
             },
         },
         is_lost: ask.is_lost(),

@@ -28,8 +28,15 @@ impl ToDevice {
             .oldest
             .get(store, (user, device).into(), || store.oldest_to_device(user, device))?;
         let Some(oldest) = oldest else { return Ok((Vec::new(), None)) };
-        if oldest <= received.until {
+        let imported = match received.imported_until {
+            Some(number) if store.has_imported_to_device(user, device, number)? => Some(number),
+            _ => None,
+        };
+        if oldest <= received.until || imported.is_some() {
             let mut batch = Batch::default();
+            if let Some(number) = imported {
+                batch.remove_imported_to_device(user, device, number);
+            }
             batch.remove_to_device(user, device, received);
             if let Err(error) = store.commit_blocking(batch) {
                 tracing::warn!(%error, "messages that a device has received are kept until its next sync");

@@ -6,9 +6,6 @@ use wade_store::Value;
 use super::events::Events;
 use crate::{Result, config::Config};
 
-/// Synapse still shows these to those who were in the room when they were sent.
-const BY_ERASED_USERS: &str = "SELECT e.event_id FROM events e
-    JOIN erased_users u ON u.user_id = e.sender WHERE e.room_id = $1 AND e.state_key IS NULL";
 /// A kick or a ban can redact all that its target sends until their next membership (MSC4293).
 const REDACTED_WITH_A_BAN: &str = "SELECT e.event_id FROM events e
     JOIN room_ban_redactions b ON b.room_id = e.room_id AND b.user_id = e.sender
@@ -27,8 +24,7 @@ const ERASED_AT_ONCE: usize = 256;
 pub(super) fn erase(events: &mut Events<'_>, config: &Config) -> Result<()> {
     let (source, room) = (events.source, || Value::from(events.room_id));
     let now = i64::from(MilliSecondsSinceUnixEpoch::now().get());
-    let mut hidden: Vec<(OwnedEventId,)> = source.all(BY_ERASED_USERS, &[room()])?;
-    hidden.extend(source.all(REDACTED_WITH_A_BAN, &[room()])?);
+    let mut hidden: Vec<(OwnedEventId,)> = source.all(REDACTED_WITH_A_BAN, &[room()])?;
     hidden.extend(source.all(PAST_THEIR_DATE, &[room(), now.into()])?);
     if let Some(retention) = &config.retention {
         let own = source.first(LIFETIME, &[room()])?.map(|(lifetime,): (i64,)| lifetime);

@@ -2,6 +2,7 @@
 
 use ruma::{
     MilliSecondsSinceUnixEpoch, OwnedUserId, UserId, api::client::filter::FilterDefinition,
+    serde::JsonObject,
 };
 use wade_store::accounts::{Account, ProfileChange};
 
@@ -49,6 +50,22 @@ pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
         let user = local(user)?;
         batch.change_profile(&user, ProfileChange::Displayname(name));
         batch.change_profile(&user, ProfileChange::AvatarUrl(avatar.map(Into::into)));
+        Ok(())
+    })?;
+    let sql = "SELECT user_id, CAST(fields AS TEXT) FROM profiles
+               WHERE CAST(fields AS TEXT) <> '{}' ORDER BY user_id";
+    steps.copy(
+        "profiles with custom fields",
+        sql,
+        |(user, Json(fields)): (_, Json<JsonObject>), batch| {
+            let user = local(user)?;
+            fields.iter().for_each(|(name, value)| batch.set_profile_field(&user, name, value));
+            Ok(())
+        },
+    )?;
+    let sql = "SELECT user_id FROM erased_users ORDER BY user_id";
+    steps.copy("erased users", sql, |(user,): (OwnedUserId,), batch| {
+        batch.set_erased(&user, true);
         Ok(())
     })?;
 

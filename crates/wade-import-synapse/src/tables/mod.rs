@@ -4,6 +4,7 @@ mod account_data;
 mod accounts;
 mod appservices;
 mod backups;
+mod delayed_events;
 mod device_lists;
 mod devices;
 mod directory;
@@ -39,6 +40,7 @@ pub(crate) fn after_rooms(steps: Steps<'_>, media: MediaTarget<'_>) -> Result<()
     let rooms = CopiedRooms::read(steps.store)?;
     memberships::copy(steps, &rooms)?;
     in_rooms::copy(steps, &rooms)?;
+    delayed_events::copy(steps, &rooms)?;
     directory::copy(steps, &rooms)?;
     device_lists::copy(steps, &rooms)?;
     media::copy(steps, media)?;

@@ -6,16 +6,18 @@ use wade_edus::{Durable, Edu};
 
 use crate::{Error, Result, source::Json, steps::Steps};
 
-const SOURCE: &str = "imported";
-
 pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
-    type Incoming = (OwnedUserId, OwnedDeviceId, Json<Map<String, Value>>);
-    let sql = "SELECT user_id, device_id, message_json FROM device_inbox
+    type Incoming = (OwnedUserId, OwnedDeviceId, u64, Json<Map<String, Value>>);
+    let sql = "SELECT user_id, device_id, stream_id, message_json FROM device_inbox
                ORDER BY user_id, device_id, stream_id, message_json";
-    steps.copy("messages for devices", sql, |(user, device, Json(message)): Incoming, batch| {
-        batch.add_to_device(&user, &[device], SOURCE, &json!(message).to_string());
-        Ok(())
-    })?;
+    steps.copy(
+        "messages for devices",
+        sql,
+        |(user, device, number, Json(message)): Incoming, batch| {
+            batch.add_imported_to_device(&user, &device, number, &json!(message).to_string());
+            Ok(())
+        },
+    )?;
 
     let sql = "SELECT destination, messages_json FROM device_federation_outbox
                ORDER BY destination, stream_id, messages_json";

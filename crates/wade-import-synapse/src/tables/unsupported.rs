@@ -11,13 +11,11 @@ const LISTS: &[(&str, &str)] = &[
         "phone numbers",
         "SELECT user_id || ' ' || address FROM user_threepids WHERE medium <> 'email'",
     ),
-    ("custom profile fields", "SELECT user_id FROM profiles WHERE CAST(fields AS TEXT) <> '{}'"),
     ("expiry dates of accounts", "SELECT user_id FROM account_validity"),
     (
         "users' own rate limits",
         "SELECT user_id FROM ratelimit_override WHERE messages_per_second <> 0",
     ),
-    ("delayed events", "SELECT user_localpart || ' in ' || room_id FROM delayed_events"),
     (
         "bridges' own directories",
         "SELECT appservice_id || ' ' || room_id FROM appservice_room_list",
@@ -26,7 +24,6 @@ const LISTS: &[(&str, &str)] = &[
 
 /// The same for the rules by which Synapse hides messages.
 const HIDING: &[(&str, &str)] = &[
-    ("erasures of deactivated users", "SELECT user_id FROM erased_users"),
     (
         "redactions that came with a ban",
         "SELECT user_id || ' in ' || room_id FROM room_ban_redactions",

@@ -12,6 +12,8 @@ use crate::{Batch, Result, Store, StreamPosition, change_index::Kind, value::par
 const PAGE_BYTES: u64 = 2 << 20;
 /// A shorter message is copied for each device.
 const WORTH_SHARING: usize = 128;
+/// The source of the messages that have their numbers from Synapse's stream.
+const IMPORTED: &str = "imported with its number";
 
 #[derive(Clone, Debug)]
 pub struct ToDevice {
@@ -26,11 +28,13 @@ pub struct Received {
     pub until: StreamPosition,
     /// The number of the first that the last of those syncs left out.
     pub unsent_from: Option<u64>,
+    /// How far it had come in Synapse's stream, if its token is from before an import.
+    pub imported_until: Option<u64>,
 }
 
 impl From<StreamPosition> for Received {
     fn from(until: StreamPosition) -> Self {
-        Self { until, unsent_from: None }
+        Self { until, ..Self::default() }
     }
 }
 
@@ -47,6 +51,18 @@ impl Store {
         let sql = "SELECT position FROM to_device WHERE user_id = ?1 AND device_id = ?2
                    ORDER BY number LIMIT 1";
         self.value(sql, params![user, device])
+    }
+
+    /// Whether [`Batch::remove_imported_to_device`] would remove any.
+    pub fn has_imported_to_device(
+        &self,
+        user: &UserId,
+        device: &DeviceId,
+        number: u64,
+    ) -> Result<bool> {
+        let sql = "SELECT number FROM to_device
+                   WHERE user_id = ?1 AND device_id = ?2 AND source = ?3 AND number <= ?4 LIMIT 1";
+        Ok(self.value::<u64>(sql, params![user, device, IMPORTED, number])?.is_some())
     }
 
     /// The devices with a message whose position is after `since`. No index serves this.
@@ -74,7 +90,7 @@ impl Store {
         &self,
         user: &UserId,
         device: &DeviceId,
-        Received { until: since, unsent_from }: Received,
+        Received { until: since, unsent_from, .. }: Received,
         limit: u32,
         bytes: u64,
     ) -> Result<Page> {
@@ -158,6 +174,35 @@ impl Batch {
                 params![user, device, source, json.len() as u64, own_json, body],
             );
         }
+    }
+
+    /// Adds a message under its `number` in Synapse's stream, or under the next free one.
+    pub fn add_imported_to_device(
+        &mut self,
+        user: &UserId,
+        device: &DeviceId,
+        number: u64,
+        json: &str,
+    ) {
+        self.touch((user, device), Kind::ToDevice);
+        self.push_at_position(
+            "INSERT INTO to_device SELECT user_id, device_id,
+                COALESCE((SELECT MAX(number) + 1 FROM to_device
+                    WHERE user_id = ?1 AND device_id = ?2 AND number >= ?6), ?6),
+                ?3, ?4, ?5, ?7, NULL
+             FROM devices WHERE user_id = ?1 AND device_id = ?2",
+            params![user, device, IMPORTED, json.len() as u64, json, number],
+        );
+    }
+
+    /// Removes the messages that Synapse had delivered, which are those up to `number`.
+    pub fn remove_imported_to_device(&mut self, user: &UserId, device: &DeviceId, number: u64) {
+        self.touch((user, device), Kind::ToDevice);
+        self.push(
+            "DELETE FROM to_device
+             WHERE user_id = ?1 AND device_id = ?2 AND source = ?3 AND number <= ?4",
+            params![user, device, IMPORTED, number],
+        );
     }
 
     /// Moves the messages from `number` on to this batch's position, and so to a later sync.

@@ -27,7 +27,7 @@ const SESSION_SETTINGS: &str = "
     SET default_transaction_isolation = 'read committed';
     SET client_min_messages = error;
     SELECT set_config('synchronous_commit', 'on', false)
-    WHERE current_setting('synchronous_commit') = 'off'";
+    WHERE current_setting('synchronous_commit') IN ('off', 'local')";
 
 /// The sockets and the lease have a thread of their own. The store's methods block, and may do so
 /// on any thread, so they must not depend on the caller's runtime making progress.

@@ -35,6 +35,15 @@ const END_OPEN_TRANSACTIONS: &str = "
       AND relation = 'wade_writer'::regclass AND mode = 'RowExclusiveLock'
       AND pid <> pg_backend_pid() AND ?1 = (SELECT term FROM wade_lease)";
 
+/// The name of a replica that could take over without the commit. Those that only take a backup, and
+/// logical subscribers, are never promoted. The view is slow, so it is read only if it has a row.
+const ASYNCHRONOUS_REPLICA: &str = "
+    SELECT application_name FROM pg_stat_activity
+    WHERE current_setting('synchronous_standby_names') = ''
+      AND EXISTS (SELECT FROM pg_stat_get_wal_senders())
+      AND pid IN (SELECT pid FROM pg_stat_get_wal_senders())
+      AND datid IS NULL AND application_name !~ 'backup|receivewal|receive_wal' LIMIT 1";
+
 pub(super) struct Writer {
     lease: Lease,
     connection: Option<Connection>,
@@ -111,7 +120,18 @@ impl Writer {
         let check = "UPDATE wade_writer SET last_commit = last_commit + 1
                      WHERE term = ?1 AND last_commit = ?2 RETURNING last_commit";
         let params = params![self.lease.term(), self.lease.last_commit()];
-        let mut rows = self.lease.run(connection.run(&[("BEGIN", &[]), (check, &params)]))?;
+        let statements = [("BEGIN", &[][..]), (ASYNCHRONOUS_REPLICA, &[]), (check, &params)];
+        let mut rows = self.lease.run(connection.run(&statements))?;
+        if let Some([Value::Text(replica)]) = rows.first().map(Vec::as_slice) {
+            self.lease.run(connection.run_one("ROLLBACK", &[]))?;
+            self.connection = Some(connection);
+            let why = format!(
+                "its replica {replica:?} is asynchronous, and would lose acknowledged events if it \
+                 took over; set `synchronous_standby_names`, as docs/postgresql.md describes"
+            );
+            tracing::error!("nothing is written to the database, since {why}");
+            return Err(Error::Unavailable(why));
+        }
         let (number,) = Row::read(rows.pop().ok_or_else(|| self.step_down())?)?;
         Ok((connection, number))
     }

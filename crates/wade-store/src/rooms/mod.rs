@@ -18,6 +18,7 @@ mod sender_order;
 mod size;
 mod spool;
 mod transactions;
+mod undelivered_leaves;
 
 use ruma::{OwnedRoomId, RoomId};
 use serde::{Serialize, de::DeserializeOwned};

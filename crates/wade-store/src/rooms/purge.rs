@@ -4,7 +4,7 @@
 //! [unlisted](Store::unlist_purged_rooms), which frees its ID. What is filed under its number is then
 //! out of everybody's reach, and is [erased](Store::erase_unlisted_rooms) a little at a time.
 
-use ruma::RoomId;
+use ruma::{OwnedRoomId, RoomId};
 
 use super::RoomNumber;
 use crate::{Batch, Result, Store, Value, value::params};
@@ -38,7 +38,6 @@ const BY_ID: &[&str] = &[
     "DELETE FROM receipts WHERE room_id = ?1",
     "DELETE FROM refused_events WHERE room_id = ?1",
     "DELETE FROM stripped WHERE room_id = ?1",
-    "DELETE FROM unheard_leaves WHERE room_id = ?1",
     // A mark names rows and state nodes, which would be another room's if this one is joined again.
     "UPDATE memberships SET departure = NULL WHERE room_id = ?1",
 ];
@@ -133,7 +132,7 @@ impl Store {
     /// No room may have been loaded yet, and nothing else may be committing.
     pub fn unlist_purged_rooms(&self) -> Result<()> {
         let sql = "SELECT room, rooms.room_id FROM rooms JOIN purged_rooms USING (room)";
-        let rooms: Vec<(RoomNumber, String)> = self.rows(sql, params![])?;
+        let rooms: Vec<(RoomNumber, OwnedRoomId)> = self.rows(sql, params![])?;
         if rooms.is_empty() {
             return Ok(());
         }
@@ -141,6 +140,9 @@ impl Store {
         self.tidy()?;
         let mut batch = Batch::default();
         for (number, id) in rooms {
+            for leave in self.undelivered_leaves(number, &id)? {
+                batch.add_unheard_leave(leave);
+            }
             batch.push("DELETE FROM rooms WHERE room = ?1", params![number]);
             BY_ID.iter().for_each(|sql| batch.push(sql, params![&*id]));
         }
@@ -208,8 +210,15 @@ mod tests {
     use crate::schema::SCRIPTS;
 
     /// `rooms` is seen to apart. The rest belong to users or to admins, and not to the room.
-    const NOT_LISTED: [&str; 6] =
-        ["rooms", "account_data", "backed_up_keys", "blocked_rooms", "purged_rooms", "reports"];
+    const NOT_LISTED: [&str; 7] = [
+        "rooms",
+        "account_data",
+        "backed_up_keys",
+        "blocked_rooms",
+        "purged_rooms",
+        "reports",
+        "unheard_leaves",
+    ];
 
     #[test]
     fn a_purge_forgets_no_table_that_has_rows_of_a_room() {

@@ -71,6 +71,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("content_changes.sql"),
     include_str!("logins.sql"),
     include_str!("delayed_devices.sql"),
+    include_str!("counted_times.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

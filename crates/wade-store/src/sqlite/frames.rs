@@ -5,7 +5,7 @@
 
 pub(super) const HEADER: usize = 24;
 pub(super) const SUM: usize = 8;
-const LOG_HEADER: i64 = 32;
+pub(super) const LOG_HEADER: i64 = 32;
 
 /// If `size` bytes `at` some place are a page: where its frame's header is, and the sum before that.
 pub(super) fn places_for(size: i64, at: i64) -> Option<(i64, i64)> {
@@ -17,10 +17,18 @@ pub(super) fn places_for(size: i64, at: i64) -> Option<(i64, i64)> {
 }
 
 pub(super) fn is_sound(sum_before: [u8; SUM], header: [u8; HEADER], page: &[u8]) -> bool {
+    ends_in_sum(&header, sum_before, [&header[..8], page])
+}
+
+pub(super) fn is_sound_log_header(header: &[u8; LOG_HEADER as usize]) -> bool {
+    header[..3] == [0x37, 0x7f, 0x06] && ends_in_sum(header, [0; SUM], [&header[..24], &[]])
+}
+
+fn ends_in_sum(header: &[u8], sum_before: [u8; SUM], summed: [&[u8]; 2]) -> bool {
     let sum_with = |word: fn([u8; 4]) -> u32| {
         let before = u64::from_be_bytes(sum_before);
         let (mut first, mut second) = ((before >> 32) as u32, before as u32);
-        for bytes in [&header[..8], page] {
+        for bytes in summed {
             for &[a, b] in bytes.as_chunks::<4>().0.as_chunks::<2>().0 {
                 first = first.wrapping_add(word(a)).wrapping_add(second);
                 second = second.wrapping_add(word(b)).wrapping_add(first);

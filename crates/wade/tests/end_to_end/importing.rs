@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use wade_lab_room::{Form, Room, RoomSpec};
 
 use crate::{
-    harness::{Server, World, escape, texts},
+    harness::{Server, World, escape, eventually, texts},
     media::download_path,
 };
 
@@ -45,6 +45,7 @@ async fn a_room_is_imported_whole_or_not_at_all_and_only_once() {
 }
 
 const NAME: &str = "127.220.207.10:29448";
+const ROOM: &str = "!bCTc6hejETc0iTQmmYB__sv-IjIa0BxFVfM_QkrI8b4";
 const ADAS_TOKEN: &str = "syt_YWRh_VIBZGdYbeJYfJWDLqJIf_2bpnN5";
 
 /// A server that has taken over from a database of Synapse 1.163, after `change` was made to that.
@@ -132,17 +133,13 @@ async fn an_import_follows_no_link_out_of_the_media_folder() {
 
 /// Ada's two messages that are not in purged history have the stream orderings 19 and 20.
 #[tokio::test]
-async fn what_synapse_hid_with_a_ban_an_erasure_or_a_retention_policy_is_erased() {
-    const ROOM: &str = "!bCTc6hejETc0iTQmmYB__sv-IjIa0BxFVfM_QkrI8b4";
+async fn what_synapse_hid_with_a_ban_or_a_retention_policy_is_erased() {
     let ban =
         format!("INSERT INTO room_ban_redactions VALUES ('{ROOM}', '@ada:{NAME}', '$ban', 20)");
-    let erasure = format!("INSERT INTO erased_users VALUES ('@ada:{NAME}')");
     let old = "UPDATE events SET origin_server_ts = 9000000000000;
                UPDATE events SET origin_server_ts = 1 WHERE stream_ordering = 19";
     let policy = |is_on| json!({ "enabled": is_on, "default_policy": { "max_lifetime": "1y" } });
-    for (change, is_on, shown) in
-        [(&*ban, false, 1), (&erasure, false, 0), (old, true, 1), (old, false, 2)]
-    {
+    for (change, is_on, shown) in [(&*ban, false, 1), (old, true, 1), (old, false, 2)] {
         let world = World::new();
         let server =
             after_synapse_with(&world, &world.folder("synapse"), change, policy(is_on)).await;
@@ -162,4 +159,55 @@ async fn a_database_of_schema_96_is_imported_with_its_rows_that_empty_a_slot() {
          SELECT id, room_id, 'org.example.gone', '', NULL FROM state_groups",
     )
     .await;
+}
+
+#[tokio::test]
+async fn an_erased_users_messages_are_imported_for_those_who_were_there() {
+    let (world, change) =
+        (World::new(), format!("INSERT INTO erased_users VALUES ('@ada:{NAME}')"));
+    let server = after_synapse(&world, &world.folder("synapse"), &change).await;
+    let (ada, zoe) = (server.client().with_token(ADAS_TOKEN), server.user("zoe").await);
+    let room = format!("/rooms/{}", escape(ROOM));
+    ada.post(&format!("{room}/invite"), json!({ "user_id": zoe.id })).await.ok();
+    zoe.post(&format!("{room}/join"), json!({})).await.ok();
+
+    let path = format!("{room}/messages?dir=b&limit=10");
+    assert_eq!(texts(&ada.get(&path).await.ok()["chunk"], "/content/body").len(), 2);
+    assert!(texts(&zoe.get(&path).await.ok()["chunk"], "/content/body").is_empty());
+}
+
+#[tokio::test]
+async fn delayed_events_and_profile_fields_are_imported() {
+    let change = format!(
+        r#"UPDATE profiles SET fields = '{{"m.tz":"Europe/Oslo"}}' WHERE user_id = 'ada';
+        INSERT INTO delayed_events (delay_id, user_localpart, delay, send_ts, room_id, event_type, content)
+        VALUES ('syd_due', 'ada', 5, 10, '{ROOM}', 'm.room.message', '{{"body":"Due"}}'),
+            ('syd_later', 'ada', 5, 9000000000000, '{ROOM}', 'm.room.message', '{{"body":"Later"}}')"#
+    );
+    let world = World::new();
+    let server = after_synapse(&world, &world.folder("synapse"), &change).await;
+    let ada = server.client().with_token(ADAS_TOKEN);
+    assert_eq!(ada.get(&format!("/profile/@ada:{NAME}")).await.text("m.tz"), "Europe/Oslo");
+
+    let path = format!("/rooms/{}/messages?dir=b&limit=1", escape(ROOM));
+    let is_sent =
+        async || (ada.get(&path).await.ok()["chunk"][0]["content"]["body"] == "Due").then_some(());
+    eventually("the event that is due is sent", is_sent).await;
+    let scheduled = ada.get("/_matrix/client/unstable/org.matrix.msc4140/delayed_events/syd_later");
+    assert_eq!(scheduled.await.ok()["delayed_since_ts"], 8_999_999_999_995_u64);
+}
+
+#[tokio::test]
+async fn a_sliding_sync_is_not_given_the_messages_that_synapse_gave_its_device() {
+    let change = format!(
+        "INSERT INTO device_inbox (user_id, device_id, stream_id, message_json)
+         SELECT user_id, device_id, value, json_object('type', 'number ' || value)
+         FROM access_tokens, json_each('[70, 80, 90]') WHERE token = '{ADAS_TOKEN}'"
+    );
+    let world = World::new();
+    let server = after_synapse(&world, &world.folder("synapse"), &change).await;
+    let wish = json!({ "extensions": { "to_device": { "enabled": true, "since": "80" } } });
+    let path = "/_matrix/client/unstable/org.matrix.simplified_msc3575/sync";
+    let sync = server.client().with_token(ADAS_TOKEN).post(path, wish).await.ok();
+    assert_eq!(texts(&sync["extensions"]["to_device"]["events"], "/type"), ["number 90"]);
 }

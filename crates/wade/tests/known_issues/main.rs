@@ -140,12 +140,6 @@ known_issues! { everyday_use:
         => "the unread mention counts as",
     rooms_that_are_read_do_not_cut_another_rooms_count
         => "unread messages count",
-    a_failover_after_a_restore_is_no_second_restore
-        => "after a clean failover",
-    a_start_after_a_killed_restore_serves_no_empty_server
-        => "registering her name gives",
-    an_import_repeats_no_to_device_message_that_a_client_has_had
-        => "Ada had had the messages",
     one_large_file_does_not_take_the_cache_over_its_size
         => "a cache of",
     a_banned_user_finds_no_later_message_by_search
@@ -162,11 +156,9 @@ known_issues! { everyday_use:
         => "s later the newcomer lacks the members",
 }
 
-known_issues! { as_root:
-    a_restart_on_a_full_disk_gives_no_bare_io_error
-        => "it does not start",
-    reading_goes_on_if_a_token_is_due_on_a_full_disk
-        => "/refresh gives",
+fixed! { as_root:
+    a_restart_on_a_full_disk_gives_no_bare_io_error,
+    reading_goes_on_if_a_token_is_due_on_a_full_disk,
 }
 
 fixed! { disks:
@@ -271,6 +263,11 @@ fixed! { partitions:
 }
 
 fixed! { operating:
+    a_failover_after_a_restore_is_no_second_restore,
+    a_start_after_a_killed_restore_serves_no_empty_server,
+    an_import_repeats_no_to_device_message_that_a_client_has_had,
+    a_clock_that_jumps_ahead_expires_nothing,
+    nothing_is_acknowledged_beside_an_asynchronous_replica,
     a_key_that_is_rotated_right_after_an_import_is_retired,
     a_message_from_just_before_a_stop_expires_on_time,
     a_redacted_message_that_was_scheduled_leaves_the_disk,

@@ -125,12 +125,16 @@ impl Request {
         let to_device =
             Token::parse(Some(text), store).ok().flatten().and_then(|token| token.cursor().ok());
         let until = to_device.map(|it| it.position).filter(|&it| it <= store.position());
+        let to_device_since = match text.parse() {
+            // Synapse's token is a bare number.
+            Ok(number) => Some(Received { imported_until: Some(number), ..Received::default() }),
+            Err(_) => until.map(|it| Received { unsent_from: unsent.to_device_from, ..it.into() }),
+        };
         let timeout = params.timeout.filter(|_| pos.is_some()).unwrap_or(0);
         Ok(Self {
             session,
             pos,
-            to_device_since: until
-                .map(|until| Received { until, unsent_from: unsent.to_device_from }),
+            to_device_since,
             timeout: Duration::from_millis(timeout).min(MAX_TIMEOUT),
             presence: params.set_presence,
             body,

@@ -76,7 +76,7 @@ impl Engine {
     }
 
     /// A join that our key signed before the database began shows that there was another database.
-    /// For a key that the operator made, nothing else does.
+    /// For a key that is wrongly marked as unused, nothing else does.
     fn check_for_lost_disk(&mut self, state: State) -> Result<()> {
         let store = self.cache().store.clone();
         if store.time_since_restore()?.is_some() {

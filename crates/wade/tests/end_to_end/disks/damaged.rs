@@ -9,7 +9,7 @@ use wade_store::Limits;
 use super::complaint;
 use crate::{
     encryption::upload_device_keys,
-    harness::{Puppet, Server, User, World},
+    harness::{Puppet, Server, User, World, eventually},
 };
 
 const PAGE: usize = 4096;
@@ -149,4 +149,48 @@ async fn a_room_that_cannot_be_read_keeps_no_change_of_devices_from_being_announ
 
     upload_device_keys(&ada, "Ada's key").await;
     peer.is_sent_edu_with("Ada's key").await;
+}
+
+/// Leaves the server killed, with a flipped bit in the commit of one of Ada's two filters.
+async fn with_a_damaged_log(world: &World, filters: [&str; 2]) -> (Server, User) {
+    let mut server = world.wade().await;
+    let ada = server.user("ada").await;
+    let note = || fs::read(server.data_dir().join("last-commit")).ok();
+    for field in filters {
+        let before = note();
+        ada.post(&format!("/user/{}/filter", ada.id), json!({ "event_fields": [field] }))
+            .await
+            .ok();
+        eventually("the commit is noted", async || (note() != before).then_some(())).await;
+    }
+    server.kill();
+    flip_a_bit(&server.data_dir().join("wade.sqlite-wal"));
+    (server, ada)
+}
+
+async fn starts_only_once_the_operator_agrees(mut server: Server, ada: &User, words: &str) {
+    for command in ["rotate-key", "serve"] {
+        let complaint = complaint(&mut server.command(command));
+        assert!(complaint.contains(words), "{complaint}");
+    }
+    assert!(server.command("restored").output().unwrap().status.success());
+    server.start().await;
+    ada.get("/account/whoami").await.ok();
+}
+
+#[tokio::test]
+async fn a_damaged_commit_in_the_middle_of_the_log_is_not_dropped_in_silence() {
+    let world = World::on_sqlite();
+    let (server, ada) = with_a_damaged_log(&world, ["Pay 100", "Later"]).await;
+    assert!(complaint(server.command("backup").arg(world.folder("next"))).contains("is damaged"));
+    // A loss of power may take it, since it is not synced.
+    fs::remove_file(server.data_dir().join("last-commit")).unwrap();
+    starts_only_once_the_operator_agrees(server, &ada, "-wal: the database is damaged").await;
+}
+
+#[tokio::test]
+async fn a_damaged_commit_at_the_end_of_the_log_is_not_dropped_in_silence() {
+    let world = World::on_sqlite();
+    let (server, ada) = with_a_damaged_log(&world, ["Earlier", "Pay 100"]).await;
+    starts_only_once_the_operator_agrees(server, &ada, "lost commits").await;
 }

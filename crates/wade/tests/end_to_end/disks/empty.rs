@@ -2,7 +2,7 @@ use serde_json::json;
 
 use super::keep_only_the_key;
 use crate::{
-    harness::{Puppet, Speaks, World, eventually},
+    harness::{Puppet, Server, Speaks, World, eventually},
     joining::{Pen, converge, pdu, promote, public_room, push},
 };
 
@@ -238,4 +238,42 @@ async fn a_member_cannot_have_its_events_broadcast_by_joining_again() {
     ada.say(&room, "After").await;
     let pushed = bystander.is_pushed(|event| event["content"]["body"] == "After").await;
     assert!(pushed.iter().all(|event| event["content"]["body"] != "Bulk"), "{pushed:?}");
+}
+
+/// Bob was in a room of the hub's, which has yet to come back to his server.
+async fn after_bobs_account_was_lost(world: &World) -> (Server, Server, String) {
+    let (hub, mut home) = tokio::join!(world.wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    bob.join(&room, hub.name()).await;
+    ada.sees(&room, &bob.say(&room, "Hello").await).await;
+    home.set("federation.rejoin_after_s", u16::MAX);
+    keep_only_the_key(&mut home).await;
+    (hub, home, room)
+}
+
+fn wish_to_be_bob() -> serde_json::Value {
+    json!({ "username": "bob", "auth": { "type": "m.login.dummy" } })
+}
+
+#[tokio::test]
+async fn only_an_admin_gives_out_the_name_of_a_lost_account_that_a_room_knows() {
+    let world = World::new();
+    let (hub, home, room) = after_bobs_account_was_lost(&world).await;
+    let cleo = home.user("cleo").await;
+    cleo.join(&room, hub.name()).await;
+    cleo.state(&room).await;
+
+    home.client().post("/register", wish_to_be_bob()).await.refused(400, "M_USER_IN_USE");
+    home.client().get("/register/available?username=BOB").await.refused(400, "M_USER_IN_USE");
+    let bob = home.returning_user("bob").await;
+    cleo.sees(&room, &bob.say(&room, "Back").await).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a lost name is free")]
+async fn nobody_takes_the_name_of_a_lost_account_before_its_rooms_are_back() {
+    let world = World::new();
+    let (_hub, home, _) = after_bobs_account_was_lost(&world).await;
+    let answer = home.client().post("/register", wish_to_be_bob()).await;
+    assert!(answer.status != 200, "known issue: a lost name is free");
 }

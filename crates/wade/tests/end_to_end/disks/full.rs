@@ -140,3 +140,28 @@ async fn a_device_with_any_amount_of_messages_waiting_can_sync_on_a_full_disk() 
         process.free_disk();
     }
 }
+
+#[tokio::test]
+async fn a_token_that_is_given_out_on_a_full_disk_works_until_the_next_refresh_or_the_logout() {
+    let world = World::on_sqlite();
+    let home = Server::new(&world);
+    let process = start_under_the_lab(&world.folder("lab"), &home).await;
+    let wish =
+        json!({ "username": "ada", "refresh_token": true, "auth": { "type": "m.login.dummy" } });
+    let first = home.client().post("/register", wish).await.ok();
+    let refresh = async |tokens: &Value| {
+        let wish = json!({ "refresh_token": tokens["refresh_token"] });
+        home.client().post("/refresh", wish).await.ok()
+    };
+    let with = |tokens: &Value| home.client().with_token(tokens["access_token"].as_str().unwrap());
+
+    process.fill_disk();
+    let second = refresh(&first).await;
+    with(&second).get("/sync").await.ok();
+    let third = refresh(&second).await;
+    with(&second).get("/sync").await.refused(401, "M_UNKNOWN_TOKEN");
+
+    process.free_disk();
+    with(&third).post("/logout", json!({})).await.ok();
+    with(&third).get("/sync").await.refused(401, "M_UNKNOWN_TOKEN");
+}

@@ -88,6 +88,12 @@ async fn a_key_that_synapse_made_beside_no_database_is_taken_for_a_lost_disk() {
 }
 
 #[tokio::test]
+async fn a_key_that_was_made_by_hand_beside_no_database_is_taken_for_a_lost_disk() {
+    let story = Story { key_version: Some("1"), resident_has: ResidentHas::Nothing, answers: 0 };
+    assert!(story.next_message_follows_the_lost_one().await);
+}
+
+#[tokio::test]
 async fn a_join_of_ours_that_is_older_than_the_database_shows_a_lost_disk() {
     let story = Story { key_version: Some("1"), resident_has: ResidentHas::HisJoin, answers: 0 };
     assert!(story.next_message_follows_the_lost_one().await);

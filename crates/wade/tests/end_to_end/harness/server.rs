@@ -246,8 +246,20 @@ impl Server {
         User::from_login(&client, User::register_by_token(&client, localpart, &token).await)
     }
 
-    /// Registers a new user.
+    /// Has the operator make an account anew that was lost with a disk.
+    pub(crate) async fn returning_user(&self, localpart: &str) -> User {
+        let path = format!("/_synapse/admin/v2/users/@{localpart}:{}", self.name());
+        let password = serde_json::json!({ "password": super::PASSWORD });
+        self.client().with_token(&self.operator_token()).put(&path, password).await.ok();
+        User::log_in(&self.client(), localpart).await
+    }
+
+    /// Registers a new user, or one whose account was lost.
     pub(crate) async fn user(&self, localpart: &str) -> User {
-        User::register(self.client(), localpart).await
+        let answer = User::try_to_register(&self.client(), localpart).await;
+        match answer.body["error"].as_str() {
+            Some(why) if why.contains("was lost") => Box::pin(self.returning_user(localpart)).await,
+            _ => User::from_login(&self.client(), answer),
+        }
     }
 }

@@ -26,9 +26,13 @@ impl Deref for User {
 
 impl User {
     pub(crate) async fn register(client: Client, localpart: &str) -> Self {
+        Self::from_login(&client, Self::try_to_register(&client, localpart).await)
+    }
+
+    pub(crate) async fn try_to_register(client: &Client, localpart: &str) -> Answer {
         let auth = json!({ "type": "m.login.dummy" });
         let body = json!({ "username": localpart, "password": PASSWORD, "auth": auth });
-        Self::from_login(&client, client.post("/register", body).await)
+        client.post("/register", body).await
     }
 
     pub(crate) async fn register_by_token(client: &Client, localpart: &str, token: &str) -> Answer {
@@ -47,10 +51,14 @@ impl User {
     }
 
     pub(crate) async fn on_another_device(&self) -> Self {
-        let identifier = json!({ "type": "m.id.user", "user": self.id });
+        Self::log_in(self, &self.id).await
+    }
+
+    pub(crate) async fn log_in(client: &Client, name: &str) -> Self {
+        let identifier = json!({ "type": "m.id.user", "user": name });
         let body =
             json!({ "type": "m.login.password", "identifier": identifier, "password": PASSWORD });
-        Self::from_login(self, self.post("/login", body).await)
+        Self::from_login(client, client.post("/login", body).await)
     }
 
     /// Returns the room's ID.

@@ -106,6 +106,7 @@ impl World {
         fs::create_dir(hub.data_dir()).unwrap();
         let key = room.servers()[0].key.to_file_contents();
         fs::write(hub.data_dir().join("signing.key"), key).unwrap();
+        fs::write(hub.data_dir().join("key-is-unused"), "").unwrap();
         assert!(hub.command("import").arg(file).output().unwrap().status.success());
 
         hub.start().await;

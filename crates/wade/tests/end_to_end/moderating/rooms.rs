@@ -1,7 +1,7 @@
 use serde_json::json;
 
 use super::{line_with, sees_leave, wade};
-use crate::harness::{Server, User, World, escape, eventually};
+use crate::harness::{Server, Speaks, User, World, escape, eventually};
 
 async fn restart_and_erase(server: &mut Server, room: &str) {
     server.crash_and_restart().await;
@@ -141,13 +141,14 @@ async fn a_purged_rooms_messages_are_not_left_in_the_sqlite_file() {
 #[tokio::test]
 async fn a_server_that_missed_the_leaves_does_not_bring_a_purged_room_back() {
     let world = World::new();
-    let (mut home, mut hub) = tokio::join!(world.wade(), world.wade());
+    let (mut home, (mut hub, gate)) = tokio::join!(world.wade(), world.gated_wade());
     let (ada, bob) = tokio::join!(home.user("ada"), hub.user("bob"));
     let room = bob.create_public_room().await;
     ada.join(&room, hub.name()).await;
     ada.state(&room).await;
 
     hub.kill();
+    gate.hold("/make_leave");
     wade(&home, &format!("rooms purge {room}")).await;
     home.set("federation.rejoin_after_s", 2);
     restart_and_erase(&mut home, &room).await;
@@ -156,6 +157,7 @@ async fn a_server_that_missed_the_leaves_does_not_bring_a_purged_room_back() {
 
     home.logs("the room counts in a user").await;
     assert!(home.log().contains("a user who has left it"));
+    gate.release();
     sees_leave(&bob, &room, &ada).await;
     assert_eq!(ada.get("/joined_rooms").await.ok()["joined_rooms"], json!([]));
 }
@@ -194,4 +196,28 @@ async fn a_former_member_who_was_invited_back_reads_nothing_after_a_purge() {
     ada.event(&room, &secret).await.refused(404, "M_NOT_FOUND");
     ada.get(&format!("/rooms/{room}/state")).await.refused(403, "M_FORBIDDEN");
     ada.get(&format!("/sync?filter={}", escape(r#"{"room":{"include_leave":true}}"#))).await.ok();
+}
+
+#[tokio::test]
+async fn a_plain_server_that_was_away_during_a_purge_is_told_of_the_leaves() {
+    let world = World::new();
+    let (mut home, (mut hub, _gate)) = tokio::join!(world.wade(), world.gated(Speaks::PlainMatrix));
+    let (ada, cy, bob) = tokio::join!(home.user("ada"), home.user("cy"), hub.user("bob"));
+    let room = bob.create_public_room().await;
+    ada.join(&room, hub.name()).await;
+    bob.act(&room, "invite", &cy).await.ok();
+    ada.sees(&room, &bob.say(&room, "Hello").await).await;
+    ada.state(&room).await;
+
+    hub.stop().await;
+    ada.say(&room, "Nobody will get this").await;
+    wade(&home, &format!("rooms purge {room}")).await;
+    home.set("federation.rejoin_after_s", u16::MAX);
+    restart_and_erase(&mut home, &room).await;
+    home.kill();
+    hub.start().await;
+    home.start().await;
+
+    sees_leave(&bob, &room, &ada).await;
+    sees_leave(&bob, &room, &cy).await;
 }

@@ -411,6 +411,7 @@ async fn snapshot(flaw: Flaw, route: Route) {
     fs::create_dir(hub.data_dir()).unwrap();
     fs::write(hub.data_dir().join("signing.key"), room.servers()[0].key.to_file_contents())
         .unwrap();
+    fs::write(hub.data_dir().join("key-is-unused"), "").unwrap();
     assert!(hub.command("import").arg(file).output().unwrap().status.success());
     hub.start().await;
     stage.room = room.id().to_string();

@@ -370,7 +370,7 @@ async fn what_synapse_has_taken_from_other_servers_and_from_admins_comes_over() 
         " 1  links for single sign-on\n",
         " 2  other servers' keys\n",
         "\nlinks for single sign-on left behind",
-        "\nerasures of deactivated users left behind",
+        " 1  erased users\n",
         "\naccounts that are now deactivated\n    @bob:",
     ] {
         assert!(report.contains(line), "{report}");
