@@ -6,10 +6,10 @@ use std::{
     sync::Arc,
 };
 
-use ruma::{UserId, events::GlobalAccountDataEventType};
+use ruma::{OwnedUserId, UserId, events::GlobalAccountDataEventType};
 use serde::{Deserialize, de::IgnoredAny};
 use wade_graph::ServerAcl;
-use wade_store::{Result, Store};
+use wade_store::{Result, Store, accounts::NOTICES_LOCALPART};
 
 use crate::{invites::blocks_invites, parse_or_default};
 
@@ -18,6 +18,7 @@ use crate::{invites::blocks_invites, parse_or_default};
 pub struct IgnoredUsers {
     users: Arc<BTreeSet<String>>,
     blocks_invites: bool,
+    sender_of_notices: Option<OwnedUserId>,
     servers: Arc<ServerAcl>,
 }
 
@@ -29,7 +30,7 @@ impl PartialEq for IgnoredUsers {
 }
 
 impl IgnoredUsers {
-    /// This blocks. Nobody can ignore themselves.
+    /// This blocks. Nobody can ignore themselves, or their server's notices.
     pub fn read(store: &Store, user: &UserId, servers: Arc<ServerAcl>) -> Result<Self> {
         #[derive(Default, Deserialize)]
         struct Content {
@@ -38,10 +39,13 @@ impl IgnoredUsers {
         let event_type = GlobalAccountDataEventType::IgnoredUserList.to_string();
         let content: Content =
             parse_or_default(store.account_data(user, None, &event_type)?.as_deref());
-        let others = content.ignored_users.into_keys().filter(|id| id != user.as_str());
+        let notices = UserId::parse_with_server_name(NOTICES_LOCALPART, user.server_name()).ok();
+        let exempt = [Some(user), notices.as_deref()].map(|it| it.map(UserId::as_str));
+        let others = content.ignored_users.into_keys().filter(|id| !exempt.contains(&Some(id)));
         Ok(Self {
             users: Arc::new(others.collect()),
             blocks_invites: blocks_invites(store, user)?,
+            sender_of_notices: notices,
             servers,
         })
     }
@@ -51,7 +55,8 @@ impl IgnoredUsers {
     }
 
     pub fn hides_invites_from(&self, user: &UserId) -> bool {
-        self.blocks_invites || self.contains(user)
+        self.blocks_invites && self.sender_of_notices.as_deref() != Some(user)
+            || self.contains(user)
     }
 
     /// Roughly the bytes of memory that it holds.

@@ -7,15 +7,15 @@ use ruma::{ID_MAX_BYTES, OwnedServerName, OwnedUserId, UserId, api::error::Error
 use tokio::sync::broadcast;
 use wade_appservices::Appservices;
 use wade_http::{MatrixError, Result};
-use wade_store::{Batch, Store, accounts::Account};
+use wade_store::{
+    Batch, Store,
+    accounts::{Account, NOTICES_LOCALPART},
+};
 
 use crate::{
     passwords::Passwords,
     tokens::{hash, now},
 };
-
-/// The sender of server notices, whose name nobody may take.
-pub const NOTICES_LOCALPART: &str = "_server";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {

@@ -11,7 +11,7 @@ mod sessions;
 mod tokens;
 
 pub use self::{
-    accounts::{Accounts, NOTICES_LOCALPART, PasswordProof, Role},
+    accounts::{Accounts, PasswordProof, Role},
     expiring::Expiring,
     openid::OpenIdTokens,
     registration_tokens::{RegistrationTokens, TokenLimits},

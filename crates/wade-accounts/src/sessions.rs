@@ -34,6 +34,8 @@ pub struct NewSession {
     pub wants_refresh_token: bool,
     /// Where it connects from, unless a script logs in for it.
     pub address: Option<Address>,
+    /// The ID of the application service whose token stands in for a password, if one does.
+    pub appservice: Option<String>,
 }
 
 #[derive(Debug)]
@@ -111,6 +113,9 @@ impl Sessions {
             now(),
             new.address.map(|address| address.to_string()),
         );
+        if let Some(appservice) = &new.appservice {
+            batch.add_appservice_session(user, &device_id, appservice);
+        }
         self.commit(user, batch).await?;
         tracing::info!(%user, device = ?device_id, from = new.address.map(tracing::field::display), "logged in");
         Ok(Started { device_id, tokens })
@@ -167,6 +172,12 @@ impl Sessions {
         let Device { is_suspended, is_exempt, is_locked, .. } =
             device.ok_or_else(|| unknown_token(false))?;
         Ok(Authenticated { is_suspended, is_exempt, is_locked, ..session })
+    }
+
+    /// Whether an application service has opened the device's session. It then has no admin's rights.
+    pub async fn is_of_an_appservice(&self, user: &UserId, device: &DeviceId) -> Result<bool> {
+        let (user, device) = (user.to_owned(), device.to_owned());
+        Ok(self.store.read(move |store| store.is_appservice_session(&user, &device)).await?)
     }
 
     /// The answer to a token that does not work. Its successor may not have reached the client, or

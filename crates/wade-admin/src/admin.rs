@@ -8,6 +8,7 @@ use wade_http::{Caller, Incoming, MatrixError, Result};
 use wade_limits::{Payer, sizes};
 
 /// The [`Operator`], or a user whose account has [`Role::Admin`] at this moment and is not suspended.
+/// A session that an application service has opened for such a user does not count.
 #[derive(Clone, Debug)]
 pub(crate) struct Admin {
     pub user_id: OwnedUserId,
@@ -45,7 +46,7 @@ where
             return Ok(Self { user_id, session: None });
         }
         let session = Sessions::authenticate(&sessions, &token, request.address()).await?;
-        require_admin(&accounts, &session).await?;
+        require_admin(&accounts, &sessions, &session).await?;
         Ok(Self { user_id: session.user_id.clone(), session: Some(session) })
     }
 
@@ -58,7 +59,7 @@ where
         let session = self.session.clone();
         async move {
             let Some(session) = session else { return Ok(()) };
-            require_admin(&accounts, &sessions.confirm(session).await?).await
+            require_admin(&accounts, &sessions, &sessions.confirm(session).await?).await
         }
     }
 
@@ -67,8 +68,17 @@ where
     }
 }
 
-async fn require_admin(accounts: &Accounts, session: &Authenticated) -> Result<()> {
+async fn require_admin(
+    accounts: &Accounts,
+    sessions: &Sessions,
+    session: &Authenticated,
+) -> Result<()> {
     session.require_unlocked()?;
+    if sessions.is_of_an_appservice(&session.user_id, &session.device_id).await? {
+        return Err(MatrixError::forbidden(
+            "A session that an application service has opened is no admin's",
+        ));
+    }
     match accounts.role(&session.user_id).await? {
         Role::Admin if !session.is_suspended => Ok(()),
         _ => Err(MatrixError::forbidden("You are not an admin of this server")),

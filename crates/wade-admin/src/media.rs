@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeSet, ops::ControlFlow};
 
+use http::StatusCode;
+use ruma::api::error::ErrorCode;
 use serde_json::{Value, json};
+use wade_federation::Remote;
 use wade_graph::Prefix;
 use wade_http::{Incoming, Json, MatrixError, Result};
 use wade_media::{Media, MediaUri};
@@ -73,11 +76,17 @@ pub(crate) async fn in_room(
     _: Admin,
     request: Incoming,
 ) -> Result<Json<Value>> {
-    let uris = mentioned_in(&rooms::named(&rooms, &request)?).await?;
+    let room = rooms::named(&rooms, &request)?;
+    let (is_whole, uris) = (room.read(history::is_whole).await?, mentioned_in(&room).await?);
     let (local, remote) = uris.iter().partition(|uri| uri.server_name() == media.server_name());
     let [local, remote] =
         [local, remote].map(|uris: Vec<_>| Vec::from_iter(uris.into_iter().map(MediaUri::to_mxc)));
-    Ok(Json(json!({ "local": local, "remote": remote })))
+    let mut answer = json!({ "local": local, "remote": remote });
+    // Merely looking at a room fetches nothing.
+    if !is_whole {
+        answer["incomplete"] = true.into();
+    }
+    Ok(Json(answer))
 }
 
 pub(crate) async fn quarantine(
@@ -110,17 +119,28 @@ pub(crate) async fn quarantine_of_user(
     admin: Admin,
     request: Incoming,
 ) -> Result<Json<Value>> {
-    let uris = uploads(&store, &request).await?.iter().map(uri_of).collect::<Result<_>>()?;
+    let user = users::named(&store, &request).await?.user_id;
+    let uris = media.uploads().begun_by(&user).await?;
     quarantine_all(&media, &admin, &request, uris).await
 }
 
+/// What is here goes first, since fetching the rest can take long.
 pub(crate) async fn quarantine_in_room(
-    (rooms, media): (Rooms, Media),
+    (rooms, remote, media): (Rooms, Remote, Media),
     admin: Admin,
     request: Incoming,
 ) -> Result<Json<Value>> {
-    let uris = mentioned_in(&rooms::named(&rooms, &request)?).await?;
-    quarantine_all(&media, &admin, &request, uris.into_iter().collect()).await
+    let room = rooms::named(&rooms, &request)?;
+    quarantine_all(&media, &admin, &request, mentioned_in(&room).await?).await?;
+    let is_whole = history::fetch(&remote, &room).await?;
+    let uris = Vec::from_iter(mentioned_in(&room).await?);
+    media.set_quarantined(&uris, true).await?;
+    if !is_whole {
+        let why = format!("Files put in quarantine: {}. But {}", uris.len(), history::INCOMPLETE);
+        let error = MatrixError::new(StatusCode::BAD_GATEWAY, ErrorCode::Unknown, why);
+        return Err(error.with_field("num_quarantined", uris.len()));
+    }
+    Ok(Json(json!({ "num_quarantined": uris.len() })))
 }
 
 pub(crate) async fn delete(media: Media, admin: Admin, request: Incoming) -> Result<Json<Value>> {
@@ -136,8 +156,9 @@ async fn quarantine_all(
     media: &Media,
     admin: &Admin,
     request: &Incoming,
-    uris: Vec<MediaUri>,
+    uris: BTreeSet<MediaUri>,
 ) -> Result<Json<Value>> {
+    let uris = Vec::from_iter(uris);
     media.set_quarantined(&uris, true).await?;
     admin.did(format_args!("has put the files of {} in quarantine", request.path_args()[0]));
     Ok(Json(json!({ "num_quarantined": uris.len() })))

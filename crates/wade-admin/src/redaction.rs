@@ -2,7 +2,11 @@
 //!
 //! A restart forgets a job. Starting it again carries on, since what is redacted already is skipped.
 
-use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::ControlFlow,
+    sync::Arc,
+};
 
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
@@ -12,7 +16,8 @@ use ruma::{
 };
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use wade_graph::{AuthEvents, Draft, Lookup, Slot};
+use wade_federation::Remote;
+use wade_graph::{AuthEvents, Draft, EventIndex, Graph, Lookup, Membership, Slot};
 use wade_http::{Incoming, Json, MatrixError, Result};
 use wade_rooms::{Error, LogEntry, Room, Rooms, View};
 use wade_store::Store;
@@ -65,8 +70,16 @@ struct Job {
     limit: usize,
 }
 
+/// The messages of one room that a job has found.
+#[derive(Default)]
+struct Found {
+    all: BTreeSet<EventIndex>,
+    /// Those that it has yet to redact, the newest first.
+    new: Vec<OwnedEventId>,
+}
+
 pub(crate) async fn start(
-    (store, rooms, redactions): (Store, Rooms, Redactions),
+    (store, rooms, remote, redactions): (Store, Rooms, Remote, Redactions),
     admin: Admin,
     request: Incoming,
 ) -> Result<Json<Value>> {
@@ -86,11 +99,7 @@ pub(crate) async fn start(
     redactions.0.lock().insert(id.clone(), progress.clone());
     let answer = json!({ "redact_id": id });
     spawn(async move {
-        for room in rooms {
-            if let Err(error) = job.run_in(&room, &mut progress).await {
-                progress.failed_redactions.insert(room.id().to_string(), error.to_string());
-            }
-        }
+        job.run(&remote, rooms, &mut progress).await;
         redactions.0.lock().insert(id, Progress { status: Status::Complete, ..progress });
     });
     Ok(Json(answer))
@@ -122,10 +131,54 @@ async fn is_known(store: &Store, rooms: &[Room], user: &UserId, is_ours: bool) -
 }
 
 impl Job {
-    async fn run_in(&self, room: &Room, progress: &mut Progress) -> wade_rooms::Result<()> {
+    /// What is here goes first in every room, since fetching the rest can take long.
+    async fn run(&self, remote: &Remote, rooms: Vec<Room>, progress: &mut Progress) {
+        let mut begun = Vec::new();
+        for room in rooms {
+            begun.push((self.redact_in(&room, Found::default(), progress).await, room));
+        }
+        for (found, room) in begun {
+            let finished = async { self.finish_in(remote, &room, found?, progress).await };
+            let why = match finished.await {
+                Ok(true) => continue,
+                Ok(false) => history::INCOMPLETE.to_owned(),
+                Err(error) => error.to_string(),
+            };
+            progress.failed_redactions.insert(room.id().to_string(), why);
+        }
+    }
+
+    /// Goes through the history that is not here yet. Says whether it has all been searched.
+    async fn finish_in(
+        &self,
+        remote: &Remote,
+        room: &Room,
+        found: Found,
+        progress: &mut Progress,
+    ) -> Result<bool> {
+        let may_have_more = || {
+            let user = self.user.clone();
+            room.read(move |view| may_have_unfetched_messages(view, &user))
+        };
+        if found.all.len() >= self.limit || !may_have_more().await? {
+            return Ok(true);
+        }
+        // Full state may show that they were never there.
+        if !history::has_full_state(room).await {
+            return Ok(false);
+        } else if !may_have_more().await? {
+            return Ok(true);
+        }
+        let is_whole = history::fetch(remote, room).await?;
+        Ok(self.redact_in(room, found, progress).await?.all.len() >= self.limit || is_whole)
+    }
+
+    /// Redacts the messages that are here, but for those that were `found` before.
+    async fn redact_in(&self, room: &Room, found: Found, progress: &mut Progress) -> Result<Found> {
         let (user, admin) = (self.user.clone(), self.admin.clone());
         let senders = room.read(move |view| redactors(view, &user, admin)).await?;
-        for message in self.messages_in(room).await? {
+        let mut found = self.messages_in(room, found).await?;
+        for message in found.new.drain(..) {
             let mut outcome =
                 Err("no admin of this server is in the room and may redact it".to_owned());
             for sender in &senders {
@@ -143,32 +196,33 @@ impl Job {
                 Err(why) => drop(progress.failed_redactions.insert(message.to_string(), why)),
             }
         }
-        Ok(())
+        Ok(found)
     }
 
-    /// The newest first.
-    async fn messages_in(&self, room: &Room) -> wade_rooms::Result<Vec<OwnedEventId>> {
+    async fn messages_in(&self, room: &Room, found: Found) -> wade_rooms::Result<Found> {
         let (user, slot, limit) = (self.user.clone(), Slot::member(&self.user), self.limit);
         if let Lookup::Absent =
             room.read(move |view| view.status().state.lookup(view, slot)).await?
         {
-            return Ok(Vec::new());
+            return Ok(found);
         }
-        let visit = move |view: &View, LogEntry { event, .. }: &LogEntry, found: &mut Vec<_>| {
+        let visit = move |view: &View, LogEntry { event, .. }: &LogEntry, found: &mut Found| {
             // No join ends the search, since its sender decides whether it looks like their first.
-            if found.len() >= limit {
+            if found.all.len() >= limit {
                 return Ok(ControlFlow::Break(()));
             }
             if event.sender() == user
                 && event.state_key().is_none()
                 && *event.kind() != TimelineEventType::RoomRedaction
+                && view.is_for_clients(event)?
                 && view.shown(event.clone())?.redacted_because.is_none()
+                && found.all.insert(event.index)
             {
-                found.push(event.id().to_owned());
+                found.new.push(event.id().to_owned());
             }
             Ok(ControlFlow::Continue(()))
         };
-        history::search(room, Vec::new(), visit).await
+        history::search(room, found, visit).await
     }
 
     fn draft(&self, sender: &UserId, message: &OwnedEventId) -> Draft {
@@ -177,6 +231,26 @@ impl Job {
         let (sender, kind) = (sender.to_owned(), TimelineEventType::RoomRedaction);
         Draft { sender, kind, state_key: None, content }
     }
+}
+
+/// Our own users' messages were made here, unless they were in the room before we lost a disk.
+/// One of their joins has then come from another server.
+fn may_have_unfetched_messages(view: &View, user: &UserId) -> wade_rooms::Result<bool> {
+    let (slot, is_ours) = (Slot::member(user), user.server_name() == view.status().us);
+    let mut member = match view.status().state.lookup(view, slot)? {
+        Lookup::Absent => return Ok(false),
+        Lookup::Found(entry) if is_ours => Some(view.event(entry.event)?),
+        Lookup::Found(_) | Lookup::Unknown => return Ok(!is_ours),
+    };
+    while let Some(event) = member {
+        if event.membership() == Some(Membership::Join)
+            && view.log_entry(event.index)?.is_none_or(|entry| entry.is_backfilled())
+        {
+            return Ok(true);
+        }
+        member = AuthEvents::load(view, &event.auth)?.in_slot(slot).cloned();
+    }
+    Ok(false)
 }
 
 /// Who may send the redactions: the user themselves, or else `admin`, or else another admin. No other

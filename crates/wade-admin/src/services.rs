@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use wade_accounts::{Accounts, RegistrationTokens, Sessions};
 use wade_client::{Closing, Memberships, Notices, Profiles};
+use wade_federation::Remote;
 use wade_media::Media;
 use wade_rooms::Rooms;
 use wade_store::Store;
@@ -24,6 +25,7 @@ wade_http::services! {
         pub profiles: Profiles,
         pub redactions: Redactions,
         pub registration_tokens: RegistrationTokens,
+        pub remote: Remote,
         pub rooms: Rooms,
         pub sessions: Sessions,
         pub store: Store,

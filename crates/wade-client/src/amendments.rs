@@ -18,6 +18,11 @@ pub(crate) fn visibility(body: &mut Fields) {
     body.entry("visibility".to_owned()).or_insert_with(|| raw(&"public"));
 }
 
+/// Go writes an empty map as `null`.
+pub(crate) fn without_nulls(body: &mut Fields) {
+    body.retain(|_, value| value.get() != "null");
+}
+
 /// An empty `auth` is no attempt, and the deprecated `user` stands for an identifier.
 pub(crate) fn auth(body: &mut Fields) {
     let auth = body.get("auth").and_then(|auth| serde_json::from_str::<Fields>(auth.get()).ok());

@@ -97,7 +97,11 @@ pub(crate) async fn whois(
     session: Session,
     whois::Request { user_id, .. }: whois::Request,
 ) -> Result<Json<Value>> {
-    if accounts.role(&session.user_id).await? != Role::Admin {
+    if accounts.role(&session.user_id).await? != Role::Admin
+        || session.is_suspended
+        || session.appservice().is_some()
+        || sessions.is_of_an_appservice(&session.user_id, &session.device_id).await?
+    {
         session.require_own(&user_id)?;
     }
     let entry = |Device { device_id, last_seen, last_address, .. }| {

@@ -172,7 +172,7 @@ fn encryption(routes: Api) -> Api {
         .serve(encryption::backups::delete_one)
         .amending(amendments::auth, |routes| routes.serve(encryption::cross_signing::upload_keys))
         .serve(encryption::cross_signing::upload_signatures)
-        .serve(encryption::keys::upload)
+        .amending(amendments::without_nulls, |routes| routes.serve(encryption::keys::upload))
         .serve(encryption::keys::query)
         .serve(encryption::keys::claim)
         .serve(encryption::keys::changes)

@@ -21,7 +21,7 @@ use wade_store::Store;
 use crate::{
     account::{
         Applications, AppserviceUsers, Closing, EmailLinks, Entrance, Nonces, Reauthentication,
-        Visits, email_pages,
+        Repeats, Visits, email_pages,
     },
     appservices,
     filters::Filters,
@@ -80,6 +80,7 @@ wade_http::services! {
         receipts: Receipts,
         registration_tokens: RegistrationTokens,
         remote: Remote,
+        repeats: Repeats,
         rooms: Rooms,
         scheduler: Scheduler,
         searches: Searches,
@@ -176,6 +177,15 @@ impl Services {
             "joining first rooms",
             first_rooms.join_each(accounts.newcomers()),
         );
+        let closing = Closing {
+            accounts: accounts.clone(),
+            memberships: memberships.clone(),
+            rooms: rooms.clone(),
+            sessions: sessions.clone(),
+            store: store.clone(),
+            unfinished: Arc::default(),
+        };
+        wade_tasks::spawn_service("leaving for closed accounts", closing.clone().finish_leaving());
         let entrance = Entrance {
             accounts: accounts.clone(),
             limiters: limiters.clone(),
@@ -220,12 +230,7 @@ impl Services {
                 receipts: receipts.clone(),
                 typing: typing.clone(),
             },
-            closing: Closing {
-                accounts: accounts.clone(),
-                memberships: memberships.clone(),
-                rooms: rooms.clone(),
-                sessions: sessions.clone(),
-            },
+            closing,
             sessions,
             device_lists: encryption.device_lists,
             to_device: encryption.to_device,
@@ -264,6 +269,7 @@ impl Services {
             memberships,
             applications: Arc::default(),
             nonces: Arc::default(),
+            repeats: Repeats::default(),
             state_wait,
             notifications,
             poller,

@@ -44,6 +44,13 @@ impl UserKeys {
         })
     }
 
+    /// The same for another server. A device's name often tells its owner's name and their hardware.
+    pub(crate) fn load_without_names(store: &Store, user: &UserId) -> Result<Self> {
+        let mut keys = Self::load(store, user)?;
+        keys.devices.values_mut().for_each(|device| device.set_display_name(None));
+        Ok(keys)
+    }
+
     /// Roughly the memory that the keys take.
     pub(crate) fn bytes(&self) -> usize {
         let keys = self.devices.values().chain(&self.master).chain(&self.self_signing);

@@ -1,9 +1,14 @@
 //! Our own users' files, which are kept for good.
 
-use std::time::Duration;
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use http::StatusCode;
+use parking_lot::Mutex;
 use ruma::{OwnedServerName, OwnedUserId, UserId, api::error::ErrorCode};
 use tokio::{
     sync::watch,
@@ -41,6 +46,8 @@ pub struct Uploads {
     changes: Turns<OwnedUserId>,
     /// Likewise for the quota of all users together.
     change_of_total: Turns<()>,
+    /// The uploads that are arriving, and whose they are.
+    under_way: Mutex<Vec<(OwnedUserId, Weak<MediaUri>)>>,
     /// Wakes the downloads that are waiting for an upload.
     completed: watch::Sender<()>,
 }
@@ -88,6 +95,7 @@ impl Uploads {
             transfers: Turns::new(TRANSFERS_PER_USER),
             changes: Turns::new(1),
             change_of_total: Turns::new(1),
+            under_way: Mutex::default(),
             completed: watch::Sender::new(()),
         }
     }
@@ -137,6 +145,32 @@ impl Uploads {
         Ok(())
     }
 
+    /// All that `user` has uploaded, is uploading or has reserved.
+    pub async fn begun_by(&self, user: &UserId) -> Result<BTreeSet<MediaUri>> {
+        // The store is read second, so an upload that ends meanwhile is found there.
+        let mut uris = BTreeSet::from_iter(
+            self.under_way
+                .lock()
+                .iter()
+                .filter(|it| it.0 == user)
+                .filter_map(|it| it.1.upgrade())
+                .map(Arc::unwrap_or_clone),
+        );
+        let user = user.to_owned();
+        for id in self.store.read(move |store| store.media_ids_of(&user, now_ms())).await? {
+            uris.insert(MediaUri::new(self.server_name.clone(), id)?);
+        }
+        Ok(uris)
+    }
+
+    /// The upload counts as under way until the result is dropped.
+    fn note_under_way(&self, user: &UserId, uri: &MediaUri) -> Arc<MediaUri> {
+        let (uri, mut all) = (Arc::new(uri.clone()), self.under_way.lock());
+        all.retain(|(_, uri)| uri.strong_count() > 0);
+        all.push((user.to_owned(), Arc::downgrade(&uri)));
+        uri
+    }
+
     /// Waits up to `timeout` for a file whose URI is only reserved.
     pub(crate) async fn get(&self, uri: &MediaUri, timeout: Duration) -> Result<MediaFile> {
         let (mut completed, deadline) = (self.completed.subscribe(), Instant::now() + timeout);
@@ -167,6 +201,7 @@ impl Uploads {
         check_user: impl Future<Output = Result<()>>,
         check_uri: impl Fn() -> F,
     ) -> Result<()> {
+        let _under_way = self.note_under_way(user, uri);
         let _transfer = self.transfers.take(user.to_owned()).await;
         let declared = body.declared_length().unwrap_or(0);
         self.folder.check_size(declared)?;

@@ -58,7 +58,7 @@ impl LinkedAccounts {
         Ok(user)
     }
 
-    /// The username must match as it is. Tidied, `ada@elsewhere.example` would pass for `ada`.
+    /// The username must match as it is. Tidied, `ada@elsewhere.example` and `ADA` would pass for `ada`.
     async fn link_existing(
         &self,
         provider: &ProviderSettings,
@@ -67,15 +67,19 @@ impl LinkedAccounts {
         let name = person.claims.text(&provider.username_claim);
         let name = name.filter(|_| provider.link_existing_accounts);
         let named = |name: &str| {
-            self.accounts.identify(name).filter(|user| user.localpart().eq_ignore_ascii_case(name))
+            let lowercase = self.accounts.identify(name)?;
+            let user = UserId::parse(format!("@{name}:{}", lowercase.server_name())).ok();
+            user.filter(|user| user.localpart() == name)
         };
         let Some(user) = name.and_then(named) else { return Ok(None) };
-        self.accounts.require_active(&user).await?;
-        // An account into which nobody can log in is a bridge's, and one that is linked to this
-        // provider is another person's.
+        // An account that is linked to this provider is another person's, even if it is closed.
         let providers = self.providers_of(&user).await?;
-        let is_a_persons = self.accounts.has_password(&user).await? || !providers.is_empty();
-        if !is_a_persons || providers.contains(&provider.id) {
+        if providers.contains(&provider.id) {
+            return Ok(None);
+        }
+        self.accounts.require_active(&user).await?;
+        // An account into which nobody can log in is a bridge's.
+        if providers.is_empty() && !self.accounts.has_password(&user).await? {
             return Ok(None);
         }
         let mut batch = Batch::default();

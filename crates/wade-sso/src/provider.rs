@@ -122,7 +122,7 @@ impl Provider {
         ensure!(is_ours, "the ID token was issued to another client");
         // Whoever holds the browser can take `prompt` and `max_age` out of the link.
         let is_fresh = verified.auth_time().map_or(self.settings.confirm_without_auth_time, |at| {
-            SystemTime::from(at).elapsed().unwrap_or_default() <= MAX_LOGIN_AGE
+            SystemTime::from(at).elapsed().unwrap_or_else(|ahead| ahead.duration()) <= MAX_LOGIN_AGE
         });
         let subject = verified.subject();
         ensure!(

@@ -165,6 +165,8 @@ impl SingleSignOn {
             return Err(stale());
         }
         if !person.claims.satisfy(&provider.settings) {
+            let (provider, subject) = (&provider.settings.id, &person.subject);
+            tracing::info!(provider, subject, "a login failed for want of the required claims");
             return Err(MatrixError::forbidden("You are not among those who may use this server"));
         }
         if !is_fresh && attempt.purpose.prompt() == Prompt::Always {

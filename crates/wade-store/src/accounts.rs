@@ -5,6 +5,9 @@ use serde::Serialize;
 
 use crate::{Batch, Result, Store, devices::TokenHash, value::params};
 
+/// The sender of server notices, whose name nobody may take.
+pub const NOTICES_LOCALPART: &str = "_server";
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Profile {
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -1,6 +1,6 @@
 //! How far each application service has been told what has happened.
 
-use ruma::OwnedRoomId;
+use ruma::{DeviceId, OwnedDeviceId, OwnedRoomId, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -38,6 +38,8 @@ pub struct AppserviceProgress {
     pub last_transaction: u64,
     /// The oldest first.
     pub unacknowledged: Vec<SavedTransaction>,
+    /// Likewise those that it refuses while it takes others.
+    pub put_aside: Vec<SavedTransaction>,
 }
 
 impl Store {
@@ -51,17 +53,42 @@ impl Store {
         let (position, place, last_transaction): (_, Option<Packed<Place>>, _) = self
             .row(sql, params![id])?
             .ok_or_else(|| Error::Failed("the application service has no cursor".to_owned()))?;
-        let sql = "SELECT id, body FROM appservice_transactions WHERE appservice = ?1 ORDER BY id";
-        let transactions = self.rows(sql, params![id])?.into_iter();
+        let transactions = |is_put_aside: bool| -> Result<_> {
+            let sql = "SELECT id, body FROM appservice_transactions
+                       WHERE appservice = ?1 AND is_put_aside = ?2 ORDER BY id";
+            let rows = self.rows(sql, params![id, is_put_aside])?.into_iter();
+            Ok(rows.map(|(id, body)| SavedTransaction { id, body }).collect())
+        };
         Ok(AppserviceProgress {
             cursor: AppserviceCursor { position, place: place.map(|Packed(place)| place) },
             last_transaction,
-            unacknowledged: transactions.map(|(id, body)| SavedTransaction { id, body }).collect(),
+            unacknowledged: transactions(false)?,
+            put_aside: transactions(true)?,
         })
+    }
+
+    /// The devices whose stock of one-time keys may be smaller than they know.
+    pub fn devices_with_claimed_keys(&self) -> Result<Vec<(OwnedUserId, OwnedDeviceId)>> {
+        self.rows("SELECT DISTINCT user_id, device_id FROM claimed_keys", params![])
+    }
+
+    /// The sessions that application services have opened, each with the service's ID.
+    pub fn appservice_sessions(&self) -> Result<Vec<(OwnedUserId, OwnedDeviceId, String)>> {
+        self.rows("SELECT user_id, device_id, appservice FROM appservice_sessions", params![])
+    }
+
+    pub fn is_appservice_session(&self, user: &UserId, device: &DeviceId) -> Result<bool> {
+        let sql = "SELECT 1 FROM appservice_sessions WHERE user_id = ?1 AND device_id = ?2";
+        Ok(self.value::<i64>(sql, params![user, device])?.is_some())
     }
 }
 
 impl Batch {
+    /// It must follow the [login](Self::log_in), and lasts until the device's next.
+    pub fn add_appservice_session(&mut self, user: &UserId, device: &DeviceId, id: &str) {
+        self.push("INSERT INTO appservice_sessions VALUES (?1, ?2, ?3)", params![user, device, id]);
+    }
+
     /// Its cursor starts at this batch's position.
     pub fn add_appservice(&mut self, id: &str) {
         self.push_at_position("INSERT INTO appservices VALUES (?1, NULL, 0, ?2)", params![id]);
@@ -89,9 +116,20 @@ impl Batch {
         let sql = "UPDATE appservices SET last_transaction = ?2 WHERE appservice = ?1";
         self.push(sql, params![id, last]);
         for transaction in transactions {
-            let sql = "INSERT INTO appservice_transactions VALUES (?1, ?2, ?3)";
+            let sql = "INSERT INTO appservice_transactions VALUES (?1, ?2, ?3, 0)";
             self.push(sql, params![id, transaction.id, &*transaction.body]);
         }
+    }
+
+    pub fn amend_appservice_transaction(&mut self, id: &str, transaction: &SavedTransaction) {
+        let sql = "UPDATE appservice_transactions SET body = ?3 WHERE appservice = ?1 AND id = ?2";
+        self.push(sql, params![id, transaction.id, &*transaction.body]);
+    }
+
+    pub fn put_appservice_transaction_aside(&mut self, id: &str, transaction: u64) {
+        let sql =
+            "UPDATE appservice_transactions SET is_put_aside = 1 WHERE appservice = ?1 AND id = ?2";
+        self.push(sql, params![id, transaction]);
     }
 
     pub fn remove_appservice_transaction(&mut self, id: &str, transaction: u64) {

@@ -169,6 +169,8 @@ impl Batch {
         address: Option<String>,
     ) {
         let (refresh, expiry) = tokens.refresh.unzip();
+        let sql = "DELETE FROM appservice_sessions WHERE user_id = ?1 AND device_id = ?2";
+        self.push(sql, params![user, device]);
         // Two first logins at once have each drawn a family.
         self.push(
             "INSERT INTO retired_tokens SELECT family, user_id, device_id, 0 FROM devices
@@ -228,6 +230,7 @@ impl Batch {
         for sql in [
             "DELETE FROM devices WHERE user_id = ?1 AND device_id = ?2",
             "DELETE FROM retired_tokens WHERE user_id = ?1 AND device_id = ?2",
+            "DELETE FROM appservice_sessions WHERE user_id = ?1 AND device_id = ?2",
             "DELETE FROM delayed_events
              WHERE user_id = ?1 AND (device_id = ?2 OR device_id IS NULL) AND outcome IS NULL",
             "DELETE FROM device_keys WHERE user_id = ?1 AND device_id = ?2",

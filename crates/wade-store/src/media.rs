@@ -118,6 +118,13 @@ impl Store {
         Ok(self.rows(sql, params![user])?.into_iter().map(record).collect())
     }
 
+    /// Those of the user's uploads and reservations.
+    pub fn media_ids_of(&self, user: &UserId, now: u64) -> Result<Vec<String>> {
+        let sql = "SELECT media_id FROM media WHERE uploader = ?1
+                   UNION SELECT media_id FROM media_reservations WHERE user_id = ?1 AND expires > ?2";
+        self.values(sql, params![user, now])
+    }
+
     pub fn is_quarantined(&self, key: &MediaKey) -> Result<bool> {
         let sql = "SELECT 1 FROM quarantined_media WHERE server_name = ?1 AND media_id = ?2";
         Ok(self.value::<i64>(sql, params![&*key.server_name, &*key.media_id])?.is_some())

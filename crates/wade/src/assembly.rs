@@ -152,6 +152,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
         profiles,
         redactions: Redactions::default(),
         registration_tokens,
+        remote: federation.remote(),
         rooms,
         sessions,
         store: store.clone(),

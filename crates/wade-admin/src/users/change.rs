@@ -12,7 +12,7 @@ use wade_store::{Store, accounts::ProfileChange};
 use super::{find, list::describe_alone, named, standing::Restriction};
 use crate::admin::Admin;
 
-/// What is left out stays as it is. The last is Synapse's, and can only be empty here.
+/// What is left out stays as it is. The last two are Synapse's, and can only be empty here.
 #[derive(Deserialize)]
 struct Changes {
     password: Option<String>,
@@ -24,6 +24,7 @@ struct Changes {
     locked: Option<bool>,
     threepids: Option<Vec<ThirdPartyId>>,
     user_type: Option<String>,
+    external_ids: Option<Vec<serde::de::IgnoredAny>>,
 }
 
 #[derive(Deserialize)]
@@ -59,6 +60,11 @@ pub(crate) async fn put(
     if changes.user_type.is_some() {
         return Err(MatrixError::invalid_param("This server has no types of user"));
     }
+    if changes.external_ids.as_ref().is_some_and(|ids| !ids.is_empty()) {
+        let why =
+            "`external_ids` cannot be set. A provider's `link_existing_accounts` links accounts";
+        return Err(MatrixError::invalid_param(why));
+    }
     let emails = changes.emails()?;
     let unless_empty = |text: String| Some(text).filter(|text| !text.is_empty());
     let name = changes.displayname.map(|name| ProfileChange::Displayname(unless_empty(name)));
@@ -92,7 +98,7 @@ pub(crate) async fn put(
             memberships.announce_profile(&user).await?;
         }
         if changes.deactivated == Some(true) {
-            closing.by_an_admin(&user, false).await?;
+            closing.close(&user, false).await?;
         }
         if let Some(is_locked) = changes.locked.filter(|&it| it != was_locked) {
             Restriction::Lock.set(&sessions, &admin, &user, is_locked).await?;
@@ -138,7 +144,7 @@ pub(crate) async fn deactivate(
         erase: bool,
     }
     let (user, Body { erase }) = (named(&store, &request).await?.user_id, request.json()?);
-    closing.by_an_admin(&user, erase).await?;
+    closing.close(&user, erase).await?;
     admin.did(format_args!("has {} {user}", if erase { "erased" } else { "deactivated" }));
     Ok(Json(json!({ "id_server_unbind_result": "success" })))
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId};
 use wade_store::{
     Result, Store,
-    change_index::{Cursor, Kinds, Subject},
+    change_index::{Cursor, Kind, Kinds, Subject},
 };
 
 use crate::Appservice;
@@ -18,7 +18,7 @@ pub(super) struct Changes {
     pub users: BTreeMap<OwnedUserId, Kinds>,
     pub devices: BTreeSet<(OwnedUserId, OwnedDeviceId)>,
     /// False if the index of changes does not go back to `since`. Then `rooms` has every room,
-    /// `devices` has those with messages waiting, and any user may be missing from `users`.
+    /// `devices` has those with messages waiting or keys claimed, and any user may be missing from `users`.
     pub is_exact: bool,
 }
 
@@ -48,6 +48,10 @@ impl Changes {
         }
         Ok(changes)
     }
+
+    pub(super) fn may_have_memberships(&self) -> bool {
+        !self.is_exact || self.users.values().any(|kinds| kinds.has(Kind::Memberships))
+    }
 }
 
 fn everything(
@@ -58,6 +62,10 @@ fn everything(
     let mut subjects = Vec::from_iter(store.rooms()?.into_iter().map(|it| Subject::Room(it.id)));
     if appservice.registration.wants_ephemeral() {
         let devices = store.devices_with_messages(since.position)?.into_iter();
+        subjects.extend(devices.map(|(user, device)| Subject::Device(user, device)));
+    }
+    if appservice.registration.receive_key_updates {
+        let devices = store.devices_with_claimed_keys()?.into_iter();
         subjects.extend(devices.map(|(user, device)| Subject::Device(user, device)));
     }
     Ok(subjects.into_iter().map(|subject| (subject, Kinds::ALL)).collect())

@@ -9,7 +9,9 @@ use std::{
 use ruma::{api::Direction, serde::Raw};
 use serde::Serialize;
 use serde_json::value::RawValue;
-use wade_graph::{Event, EventIndex, Graph, Lookup, Membership, RoomState, ServerAcl, State};
+use wade_graph::{
+    Change, Event, EventIndex, Graph, Lookup, Membership, RoomState, ServerAcl, State,
+};
 use wade_limits::sizes;
 use wade_rooms::{Display, LogEntry, LogIndex, MadeUp, Mark, MembershipRecord, Result, View};
 use wade_store::StreamPosition;
@@ -23,13 +25,16 @@ use crate::Appservice;
 
 /// The rows of a log that are read at once.
 const PAGE: usize = 100;
-/// The state at a join may hold any number of invites, and they go into one step. An honest invite
-/// has also come by itself.
-const INVITES_WITHOUT_ROWS: usize = 100;
+/// Of the invites that a state repeats, the latest are sent again: the round that they came in may have
+/// ended only after our join, and so left them to the state. No round has more.
+const REPEATED_INVITES: usize = OUTSIDE_PER_ROUND as usize;
+/// The invites and knocks from outside a room's graph that one round takes.
+pub(super) const OUTSIDE_PER_ROUND: u32 = 100;
+pub(super) const INVITE_ROOM_STATE: &str = "invite_room_state";
 const CLIENT_FIELDS: [&str; 5] = ["type", "state_key", "sender", "content", "origin_server_ts"];
 
 /// An object's fields. They stay as text, since a tree of hostile JSON is a hundred times as large.
-type Fields = BTreeMap<String, Box<RawValue>>;
+pub(super) type Fields = BTreeMap<String, Box<RawValue>>;
 
 /// What happened in one room after one stream position and up to another.
 pub(super) struct Window<'a> {
@@ -109,15 +114,45 @@ impl<'a> Window<'a> {
             page.into_iter().try_for_each(|entry| offer(entry, step))?;
         }
 
-        let entries = member_changes(interest)?.into_iter().filter_map(|change| change.new);
-        let invites = entries.filter(|entry| entry.membership == Some(Membership::Invite));
-        let invites = self.without_rows(invites.map(|entry| entry.event))?;
-        let mut standing = self.without_rows(self.add_withdrawals(step)?)?;
-        standing.extend(invites.into_iter().rev().take(INVITES_WITHOUT_ROWS));
-        for event in standing {
+        // A state may hold any number of invites. They count as further rows, so a step can end among them.
+        let (invites, end) =
+            (self.invites_without_rows(member_changes(interest)?)?, self.rows().end);
+        for (row, invite) in (end.0..).map(LogIndex).zip(invites).filter(|(row, _)| *row >= from) {
+            if step.is_full() {
+                return Ok(Some(row));
+            }
+            if let Some(invite) = invite {
+                step.count_rows(1);
+                self.add(view.event(invite)?, self.end.state, step)?;
+            }
+        }
+        for event in self.without_rows(self.add_withdrawals(step)?)? {
             self.add(view.event(event)?, self.end.state, step)?;
         }
         Ok(None)
+    }
+
+    /// The invites among `changes` that came with a state. One that the service has had is `None`, so
+    /// that the others have the same places in every step.
+    fn invites_without_rows(&self, changes: Vec<Change>) -> Result<Vec<Option<EventIndex>>> {
+        let entries = changes.into_iter().filter_map(|change| change.new);
+        let invites = entries.filter(|entry| entry.membership == Some(Membership::Invite));
+        let invites = self.without_rows(invites.map(|entry| entry.event))?;
+        let mut repeated = Vec::new();
+        for (nth, &invite) in invites.iter().enumerate() {
+            let invite = self.view.event(invite)?;
+            if let Some(invitee) = invite.target()
+                && let Some(record) = self.view.membership(invitee)?
+                && record.event_id.as_deref() == Some(invite.id())
+                && record.position <= self.positions.start
+            {
+                repeated.push((record.position, nth));
+            }
+        }
+        repeated.sort_unstable();
+        let mut invites = Vec::from_iter(invites.into_iter().map(Some));
+        repeated.into_iter().rev().skip(REPEATED_INVITES).for_each(|(_, nth)| invites[nth] = None);
+        Ok(invites)
     }
 
     fn rows(&self) -> Range<LogIndex> {
@@ -245,7 +280,7 @@ impl<'a> Window<'a> {
             json = with_unsigned(&json, "org.riverbendcommons.partial_state", &true);
         }
         if let Some(invitee) = invitee {
-            json = with_unsigned(&json, "invite_room_state", &self.preview(state)?);
+            json = with_unsigned(&json, INVITE_ROOM_STATE, &self.preview(state)?);
             step.invited.insert((invitee.to_owned(), event.sender().to_owned()));
         }
         step.push(Section::Events, json);
@@ -264,14 +299,14 @@ pub(super) fn add_outside(record: MembershipRecord, servers: &ServerAcl, step: &
     event.insert("room_id".into(), raw(&record.room_id));
     let preview = Vec::from_iter(outside.stripped_state.iter().map(Raw::json));
     let json = match record.membership {
-        Membership::Invite => with_unsigned(&raw(&event), "invite_room_state", &preview),
+        Membership::Invite => with_unsigned(&raw(&event), INVITE_ROOM_STATE, &preview),
         Membership::Knock => with_unsigned(&raw(&event), "knock_room_state", &preview),
         _ => raw(&event),
     };
     step.push(Section::Events, json);
 }
 
-fn fields(object: &RawValue) -> Fields {
+pub(super) fn fields(object: &RawValue) -> Fields {
     serde_json::from_str(object.get()).unwrap_or_default()
 }
 

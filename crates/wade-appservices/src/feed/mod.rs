@@ -15,13 +15,14 @@ mod ephemeral;
 mod events;
 mod interest;
 mod reader;
+mod revision;
 mod transaction;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use ruma::MilliSecondsSinceUnixEpoch;
 use serde_json::value::RawValue;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use wade_encryption::OneTimeKeys;
 use wade_ephemeral::{Presence, Receipts, Typing};
 use wade_graph::{Event, ServerAcl};
@@ -34,7 +35,10 @@ use wade_store::{
 use wade_tasks::Backoff;
 
 use self::{reader::Reader, transaction::Step};
-use crate::{Appservice, api::Rejection};
+use crate::{
+    Appservice,
+    api::{Failure, Rejection},
+};
 
 /// The pause after each look, so that a busy server has many commits looked at together.
 const PAUSE: Duration = Duration::from_millis(20);
@@ -48,8 +52,11 @@ const RETRY_EVERY: Duration = Duration::from_hours(1);
 
 /// The pause before the next item, for each suspect. So a day's outage makes only some 3,000.
 const PAUSE_PER_SUSPECT: Duration = Duration::from_millis(20);
-/// How often the first suspect is tried again while there is nothing else to send.
-const RETRY_SUSPECT_EVERY: Duration = Duration::from_secs(10);
+/// How long there must be nothing else to send before all suspects are tried again.
+const RETRY_SUSPECTS_AFTER: Duration = Duration::from_secs(10);
+/// The suspects that are tried before each later item. An outage may begin with a bad item. But
+/// whichever is being tried when the service comes back overtakes the others, so they are few.
+const SUSPECTS_TRIED_FIRST: usize = 2;
 
 /// Gives an event the form that clients know.
 pub type Present = fn(&View, Arc<Event>) -> Result<Box<RawValue>>;
@@ -76,6 +83,8 @@ pub(crate) struct Feed {
     last_id: u64,
     /// The items that have caused an internal error since the service last took one, in order.
     suspects: Vec<SavedTransaction>,
+    /// When they are all tried again.
+    suspects_due: Instant,
     outsiders_queries: Arc<RateLimiter<Payer>>,
 }
 
@@ -94,6 +103,7 @@ impl Feed {
             backoff: Duration::ZERO,
             last_id: 0,
             suspects: Vec::new(),
+            suspects_due: Instant::now(),
             outsiders_queries,
         }
     }
@@ -112,24 +122,31 @@ impl Feed {
         let saved = self.saved().await?;
         self.last_id = saved.last_transaction;
         self.suspects.clear();
+        self.retry_put_aside(saved.put_aside).await?;
         self.send_all(saved.unacknowledged).await?;
 
-        let [mut saved_at, mut retried_at, mut suspect_tried_at] = [Instant::now(); 3];
+        let [mut saved_at, mut retried_at] = [Instant::now(); 2];
         let mut reader = Reader::new(self.appservice.clone(), self.sources.clone(), saved.cursor);
         loop {
+            let has_suspects = !self.suspects.is_empty();
             if let Some(head) = reader.caught_up_to() {
-                let news = self.store.changes().head_after(head);
-                match self.suspects.is_empty() {
-                    true => drop(news.await),
-                    false => drop(timeout(RETRY_SUSPECT_EVERY, news).await),
+                tokio::select! {
+                    biased;
+                    () = self.appservice.is_back.notified(), if has_suspects => {
+                        self.suspects_due = Instant::now();
+                    }
+                    _ = self.store.changes().head_after(head) => {}
+                    () = sleep_until(self.suspects_due), if has_suspects => {}
+                    () = sleep_until(retried_at + RETRY_EVERY) => {}
                 }
             }
-            if self.suspects.is_empty() && retried_at.elapsed() > RETRY_EVERY {
-                self.send_all(self.saved().await?.unacknowledged).await?;
+            if has_suspects && self.suspects_due <= Instant::now() {
+                let cleared = self.try_suspects(usize::MAX).await?;
+                self.send_all(cleared).await?;
+            }
+            if retried_at.elapsed() >= RETRY_EVERY {
+                self.retry_put_aside(self.saved().await?.put_aside).await?;
                 retried_at = Instant::now();
-            } else if suspect_tried_at.elapsed() >= RETRY_SUSPECT_EVERY {
-                self.send_all(Vec::new()).await?;
-                suspect_tried_at = Instant::now();
             }
             let read = move |store: &Store| reader.step(store).map(|step| (reader, step));
             let step: Step;
@@ -161,8 +178,8 @@ impl Feed {
                 let mut batch = Batch::default();
                 batch.add_appservice_transactions(self.appservice.id(), self.last_id, &[]);
                 self.store.commit(batch).await?;
-                for transaction in &transactions {
-                    self.send(&transaction.id.to_string(), &transaction.body).await.ok();
+                for mut transaction in transactions {
+                    self.send(&mut transaction).await?.ok();
                 }
             }
             if !is_full {
@@ -186,33 +203,28 @@ impl Feed {
     /// Sends saved transactions in order, and removes each once it is acknowledged.
     async fn send_all(&mut self, transactions: Vec<SavedTransaction>) -> Result<()> {
         let mut queue = VecDeque::from(transactions);
-        while let Some(SavedTransaction { id, body }) = self.next_of(&mut queue).await {
-            let mut batch = Batch::default();
-            if let Err(rejection) = self.send(&id.to_string(), &body).await {
-                let (appservice, mut bodies) = (self.appservice.id(), transaction::divided(&body));
+        while !queue.is_empty() {
+            let cleared = self.try_suspects(SUSPECTS_TRIED_FIRST).await?;
+            cleared.into_iter().rev().for_each(|it| queue.push_front(it));
+            let Some(mut transaction) = queue.pop_front() else { break };
+            let (mut batch, id) = (Batch::default(), transaction.id);
+            if let Err(rejection) = self.send(&mut transaction).await? {
+                let mut bodies = transaction::divided(&transaction.body);
                 if bodies.len() <= 1 {
-                    tracing::warn!(appservice, id, "an item that it refuses is put aside");
-                    if let Rejection::InternalError = rejection {
-                        self.suspects.push(SavedTransaction { id, body });
-                        sleep(PAUSE_PER_SUSPECT * self.suspects.len() as u32).await;
-                    }
+                    self.pass_over(transaction, rejection).await?;
                     continue;
                 }
                 // The items are saved before any is sent, and the later transactions behind them.
                 for later in queue {
-                    batch.remove_appservice_transaction(appservice, later.id);
+                    batch.remove_appservice_transaction(self.appservice.id(), later.id);
                     bodies.push(later.body);
                 }
                 let rest = self.numbered(bodies);
                 batch.add_appservice_transactions(self.appservice.id(), self.last_id, &rest);
                 queue = rest.into();
             } else {
-                // It has taken a later item. Those that fail once more are to blame.
-                for SavedTransaction { id, body } in std::mem::take(&mut self.suspects) {
-                    if self.send(&id.to_string(), &body).await.is_ok() {
-                        batch.remove_appservice_transaction(self.appservice.id(), id);
-                    }
-                }
+                let mut suspects = std::mem::take(&mut self.suspects);
+                self.judge(&mut suspects, &mut batch).await?;
             }
             batch.remove_appservice_transaction(self.appservice.id(), id);
             self.store.commit(batch).await?;
@@ -221,31 +233,94 @@ impl Feed {
         Ok(())
     }
 
-    /// If the service now takes the first suspect, it has had an outage, and they all keep their places.
-    async fn next_of(
-        &mut self,
-        queue: &mut VecDeque<SavedTransaction>,
-    ) -> Option<SavedTransaction> {
-        if let Some(SavedTransaction { id, body }) = self.suspects.first()
-            && self.appservice.send_transaction(&id.to_string(), body).await.is_ok()
-        {
-            self.suspects.drain(..).rev().for_each(|suspect| queue.push_front(suspect));
+    /// Lets later items go on without one that the service has refused by itself.
+    async fn pass_over(&mut self, item: SavedTransaction, rejection: Rejection) -> Result<()> {
+        let appservice = self.appservice.id();
+        tracing::warn!(appservice, id = item.id, "an item that it refuses is put aside");
+        match rejection {
+            Rejection::BadBody => {
+                let mut batch = Batch::default();
+                batch.put_appservice_transaction_aside(appservice, item.id);
+                self.store.commit(batch).await?;
+            }
+            Rejection::InternalError => {
+                self.suspects.push(item);
+                sleep(self.pause_for_suspects()).await;
+                self.suspects_due = Instant::now() + RETRY_SUSPECTS_AFTER;
+            }
         }
-        queue.pop_front()
+        Ok(())
+    }
+
+    /// Tries the first `count` suspects in order. If the service takes one, it has had an outage.
+    /// Those behind that one are then returned, and keep their places. Those before it are to blame,
+    /// unless the outage has ended only since they were tried.
+    async fn try_suspects(&mut self, count: usize) -> Result<Vec<SavedTransaction>> {
+        let mut suspects = std::mem::take(&mut self.suspects);
+        for nth in 0..count.min(suspects.len()) {
+            if self.offer(&mut suspects[nth]).await?.is_ok() {
+                let mut batch = Batch::default();
+                batch.remove_appservice_transaction(self.appservice.id(), suspects[nth].id);
+                self.judge(&mut suspects[..nth], &mut batch).await?;
+                self.store.commit(batch).await?;
+                return Ok(suspects.split_off(nth + 1));
+            }
+        }
+        self.suspects = suspects;
+        self.suspects_due = Instant::now() + RETRY_SUSPECTS_AFTER + self.pause_for_suspects();
+        Ok(Vec::new())
+    }
+
+    /// For when the service has taken a later item. The `suspects` that fail once more are to blame.
+    async fn judge(&self, suspects: &mut [SavedTransaction], batch: &mut Batch) -> Result<()> {
+        for suspect in suspects {
+            match self.send(suspect).await? {
+                Ok(()) => batch.remove_appservice_transaction(self.appservice.id(), suspect.id),
+                Err(_) => batch.put_appservice_transaction_aside(self.appservice.id(), suspect.id),
+            }
+        }
+        Ok(())
+    }
+
+    fn pause_for_suspects(&self) -> Duration {
+        PAUSE_PER_SUSPECT * self.suspects.len() as u32
+    }
+
+    async fn retry_put_aside(&self, mut items: Vec<SavedTransaction>) -> Result<()> {
+        let mut batch = Batch::default();
+        self.judge(&mut items, &mut batch).await?;
+        if !batch.is_empty() {
+            self.store.commit(batch).await?;
+        }
+        Ok(())
+    }
+
+    /// Sends the transaction once, without what has been taken back since it was made.
+    async fn offer(&self, transaction: &mut SavedTransaction) -> Result<Result<(), Failure>> {
+        let (appservice, sources) = (self.appservice.clone(), self.sources.clone());
+        let body = transaction.body.clone();
+        let revised = self.store.read(move |_| revision::revised(&appservice, &sources, &body));
+        if let Some(body) = revised.await? {
+            transaction.body = body;
+            let mut batch = Batch::default();
+            batch.amend_appservice_transaction(self.appservice.id(), transaction);
+            self.store.commit(batch).await?;
+        }
+        Ok(self.appservice.send_transaction(&transaction.id.to_string(), &transaction.body).await)
     }
 
     /// Repeats the transaction for as long as the fault may be the service's own.
-    async fn send(&self, id: &str, body: &str) -> Result<(), Rejection> {
+    async fn send(&self, transaction: &mut SavedTransaction) -> Result<Result<(), Rejection>> {
         let (appservice, mut pause) = (self.appservice.id(), Duration::ZERO);
         let count = |outcome| {
             let labels = [("appservice", appservice.to_owned()), ("outcome", outcome)];
             metrics::counter!("wade_appservice_transactions_total", &labels).increment(1);
         };
         let mut takes_others = false;
-        while let Err(failure) = self.appservice.send_transaction(id, body).await {
+        while let Err(failure) = self.offer(transaction).await? {
             count("failed".to_owned());
             if let Some(rejection) = failure.rejection().filter(|_| takes_others) {
-                return Err(rejection);
+                return Ok(Err(rejection));
             }
             // An ID that it has seen would be acknowledged unread.
             let probe = format!("{}0000", next_id(0));
@@ -259,7 +334,7 @@ impl Feed {
             timeout(pause, self.appservice.is_back.notified()).await.ok();
         }
         count("acknowledged".to_owned());
-        Ok(())
+        Ok(Ok(()))
     }
 }
 

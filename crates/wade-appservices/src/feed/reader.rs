@@ -1,8 +1,9 @@
 //! Finding what an application service has yet to be sent. Everything here blocks.
 //!
-//! The reader works in rounds. A round covers the commits between two stream positions: first what
-//! belongs to no room's log, then each changed room in the order of their IDs, and last what is
-//! ephemeral, since a receipt may name one of those events. A long round takes many steps.
+//! The reader works in rounds. A round covers the commits between two stream positions: first
+//! to-device messages, then each changed room in the order of their IDs, then the memberships from
+//! outside a room's graph, since those that still stand are their users' latest. What is ephemeral
+//! comes last, since a receipt may name one of those events. A long round takes many steps.
 
 use std::ops::Bound;
 
@@ -19,14 +20,11 @@ use super::{
     changes::Changes,
     encryption,
     ephemeral::{self, Ephemeral},
-    events::{self, Window},
+    events::{self, OUTSIDE_PER_ROUND, Window},
     interest::Interest,
     transaction::Step,
 };
 use crate::Appservice;
-
-/// The invites and knocks from outside a room's graph that one step takes.
-const OUTSIDE_PER_STEP: u32 = 100;
 
 pub(super) struct Reader {
     appservice: Appservice,
@@ -87,11 +85,9 @@ impl Reader {
         let (appservice, since, head) = (&self.appservice, self.since, store.changes().head());
         let mut changes = Changes::find(store, appservice, since, head)?;
 
-        let mut outside = Vec::new();
-        if !changes.is_exact || changes.users.values().any(|kinds| kinds.has(Kind::Memberships)) {
+        if changes.may_have_memberships() {
             let until = &mut changes.until.position;
-            *until = store.end_of_outside_memberships(since.position, *until, OUTSIDE_PER_STEP)?;
-            outside = store.outside_memberships(since.position, *until)?;
+            *until = store.end_of_outside_memberships(since.position, *until, OUTSIDE_PER_ROUND)?;
         }
         if appservice.registration.wants_ephemeral() {
             ephemeral::fit_receipts(store, &mut changes)?;
@@ -102,17 +98,19 @@ impl Reader {
                 step,
             )?;
         }
-        for (user, record) in outside {
+        Ok(changes)
+    }
+
+    fn add_outside(&self, store: &Store, changes: &Changes, step: &mut Step) -> Result<()> {
+        let (since, until) = (changes.since.position, changes.until.position);
+        for (user, record) in store.outside_memberships(since, until)? {
             // In a room that we follow, the same event comes through the graph.
             let room = self.sources.rooms.get(&record.room_id);
-            if appservice.has_user(&user)
-                && record.position <= changes.until.position
-                && room.is_none_or(|room| !room.status().is_live())
-            {
+            if self.appservice.has_user(&user) && room.is_none_or(|room| !room.status().is_live()) {
                 events::add_outside(record, &self.sources.servers, step);
             }
         }
-        Ok(changes)
+        Ok(())
     }
 
     /// Returns where the next step goes on from, unless all the round's events have been added.
@@ -148,6 +146,9 @@ impl Reader {
 
     fn end_round(&mut self, store: &Store, changes: &Changes, step: &mut Step) -> Result<()> {
         self.since = changes.until;
+        if changes.may_have_memberships() {
+            self.add_outside(store, changes, step)?;
+        }
         let registration = self.appservice.registration.clone();
         if !registration.wants_ephemeral() && !registration.receive_key_updates {
             return Ok(());

@@ -21,6 +21,11 @@ pub(crate) struct AppserviceUsers {
 }
 
 impl AppserviceUsers {
+    /// The ID of the application service that makes `request`.
+    pub(super) fn caller(&self, request: &Incoming) -> Result<String> {
+        Ok(require(&self.appservices, request)?.id().to_owned())
+    }
+
     /// Creates the account that a registration asks for.
     pub(super) async fn register(&self, request: &Incoming) -> Result<OwnedUserId> {
         #[derive(Deserialize)]

@@ -19,7 +19,7 @@ use wade_limits::Address;
 use wade_sso::Action;
 
 use super::{Entrance, Interactive, Reauthentication, interactive::challenge};
-use crate::session::Session;
+use crate::{session::Session, suspension};
 
 pub(crate) const REQUEST_TO_ADD_PATH: &str =
     "/_matrix/client/v3/account/3pid/{medium}/requestToken";
@@ -62,6 +62,9 @@ impl EmailLinks {
 
     pub(super) async fn add(&self, sid: &str, validation: Validation, user: &UserId) -> Result<()> {
         self.entrance.accounts.require_active(user).await?;
+        if self.entrance.accounts.is_suspended(user).await? {
+            return Err(suspension::refusal());
+        }
         let fitting = [Purpose::Add(None), Purpose::Add(Some(self.holder(user).await?))];
         if !fitting.contains(&validation.purpose) || !self.validations()?.spend(sid) {
             return Err(spent());

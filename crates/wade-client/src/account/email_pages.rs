@@ -7,7 +7,7 @@ use wade_http::{Anyone, Incoming, Result};
 use wade_limits::Address;
 
 use super::{
-    Page,
+    Page, Repeats,
     email::{EmailLinks, spent},
 };
 
@@ -20,31 +20,41 @@ struct Link {
 }
 
 /// Following the link changes nothing, since mail scanners do that too. Sending its form does.
-pub(crate) async fn confirm(links: EmailLinks, _: Anyone, request: Incoming) -> Result<Page> {
+pub(crate) async fn confirm(
+    (links, repeats): (EmailLinks, Repeats),
+    _: Anyone,
+    request: Incoming,
+) -> Result<Page> {
     #[derive(Deserialize)]
     struct Form {
         new_password: String,
     }
-    Page::or_refusal(async {
-        let (Link { sid, token }, validations) = (request.query()?, links.validations()?);
-        let validation = validations.linked(&sid, &token).ok_or_else(spent)?;
-        if request.http().method().is_safe() {
-            return Ok(question(&validation));
-        }
-        match validation.purpose.clone() {
-            _ if validation.is_for_a_client() => validations.confirm(&sid),
-            Purpose::Add(user) => {
-                links.add(&sid, validation, &user.ok_or_else(spent)?.user).await?
+    repeats
+        .answer(&request, async {
+            let (Link { sid, token }, validations) = (request.query()?, links.validations()?);
+            let validation = validations.linked(&sid, &token).ok_or_else(spent)?;
+            if request.http().method().is_safe() {
+                return Ok(question(&validation));
             }
-            Purpose::ResetPassword(_) => {
-                links
-                    .reset_password(&sid, validation, request.form::<Form>()?.new_password, true)
-                    .await?;
+            match validation.purpose.clone() {
+                _ if validation.is_for_a_client() => validations.confirm(&sid),
+                Purpose::Add(user) => {
+                    links.add(&sid, validation, &user.ok_or_else(spent)?.user).await?
+                }
+                Purpose::ResetPassword(_) => {
+                    links
+                        .reset_password(
+                            &sid,
+                            validation,
+                            request.form::<Form>()?.new_password,
+                            true,
+                        )
+                        .await?;
+                }
             }
-        }
-        Ok(Page::done())
-    })
-    .await
+            Ok(Page::done().ending_the_visit())
+        })
+        .await
 }
 
 fn question(validation: &Validation) -> Page {

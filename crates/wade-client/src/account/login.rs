@@ -63,6 +63,8 @@ struct Login {
     identifier: Option<Raw<UserIdentifier>>,
     /// What `identifier` replaced, and clients still send.
     user: Option<String>,
+    /// Likewise, for an email address.
+    address: Option<String>,
     password: Option<String>,
     token: Option<String>,
     device_id: Option<OwnedDeviceId>,
@@ -74,7 +76,10 @@ struct Login {
 impl Login {
     fn username(&self) -> Result<String> {
         let identifier = self.identifier.as_ref().map(Raw::deserialize).transpose();
-        match (identifier.map_err(MatrixError::bad_json)?, self.user.clone()) {
+        match (
+            identifier.map_err(MatrixError::bad_json)?,
+            self.user.clone().or(self.address.clone()),
+        ) {
             (Some(UserIdentifier::Matrix(identifier)), _) => Ok(identifier.user),
             (Some(UserIdentifier::Email(identifier)), _) => Ok(identifier.address),
             (None, Some(user)) => Ok(user),
@@ -116,6 +121,9 @@ pub(crate) async fn login(
         display_name: login.initial_device_display_name,
         wants_refresh_token: login.refresh_token,
         address: Some(address),
+        appservice: (login.r#type == appservice::LOGIN_TYPE)
+            .then(|| appservice_users.caller(&request))
+            .transpose()?,
     };
     let Started { device_id, tokens } = entrance.start_session(&who, new).await?;
     let mut response = login::Response::new(who.user_id, tokens.access_token, device_id);

@@ -28,9 +28,11 @@ impl LoginForms {
     pub(super) fn is_fresh(&self, id: &str) -> bool {
         let made = id.strip_prefix(&self.run).and_then(|it| it.split_once('.')?.0.parse().ok());
         let age = made.and_then(|it| self.started.elapsed().checked_sub(Duration::from_secs(it)));
-        id.len() <= MAX_ID_BYTES
-            && age.is_some_and(|age| age < LIFETIME)
-            && self.spent.update(id, |()| ()).is_none()
+        id.len() <= MAX_ID_BYTES && age.is_some_and(|age| age < LIFETIME) && !self.is_spent(id)
+    }
+
+    pub(super) fn is_spent(&self, id: &str) -> bool {
+        self.spent.update(id, |()| ()).is_some()
     }
 
     pub(super) fn spend(&self, id: String) {

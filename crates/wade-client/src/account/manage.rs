@@ -46,7 +46,7 @@ pub(crate) async fn deactivate(
     request: deactivate::Request,
 ) -> Result<Interactive<deactivate::Response>> {
     let close = async {
-        closing.by_its_user(&session.user_id, request.erase).await?;
+        closing.close(&session.user_id, request.erase).await?;
         // We bind nothing at identity servers, so nothing is left bound.
         Ok(deactivate::Response::new(ThirdPartyIdRemovalStatus::Success))
     };

@@ -14,6 +14,7 @@ pub(crate) mod manage;
 mod page;
 mod provider_cookie;
 pub(crate) mod register;
+mod repeats;
 pub(crate) mod shared_secret;
 pub(crate) mod sso;
 mod visits;
@@ -26,6 +27,7 @@ pub(crate) use self::{
     entrance::{Entrance, Identified},
     interactive::{Interactive, Reauthentication},
     page::Page,
+    repeats::Repeats,
     shared_secret::Nonces,
     visits::{LoginAge, Visit, Visits},
 };

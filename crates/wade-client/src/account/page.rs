@@ -19,17 +19,19 @@ const DONE_SCRIPT: &str =
 /// A second click would send a form again, or hit whatever the next page has in that place.
 const CLICK_SCRIPT: &str = "addEventListener('click', e => e.detail > 1 && e.target.closest('button') && e.preventDefault())";
 
+#[derive(Clone, Default)]
 pub(crate) struct Page {
     status: StatusCode,
     location: Option<String>,
     cookie: Option<String>,
     html: String,
+    pub(super) is_the_last: bool,
 }
 
 impl Page {
     pub(crate) fn redirect(url: impl Into<String>) -> Self {
         let location = Some(url.into());
-        Self { status: StatusCode::FOUND, location, cookie: None, html: String::new() }
+        Self { status: StatusCode::FOUND, location, ..Self::default() }
     }
 
     pub(super) fn choose_provider(choices: &[(&str, Url)]) -> Self {
@@ -109,6 +111,11 @@ impl Page {
         }))
     }
 
+    /// Marks the page that ends a visit. It lets nobody in, so it may be shown again.
+    pub(crate) fn ending_the_visit(self) -> Self {
+        Self { is_the_last: true, ..self }
+    }
+
     pub(super) fn with_cookie(self, cookie: String) -> Self {
         Self { cookie: Some(cookie), ..self }
     }
@@ -125,7 +132,7 @@ impl Page {
                 main { h1 { (title) } (content) }
             }
         };
-        Self { status: StatusCode::OK, location: None, cookie: None, html: html.into() }
+        Self { status: StatusCode::OK, html: html.into(), ..Self::default() }
     }
 }
 

@@ -117,7 +117,8 @@ pub(crate) async fn register(
     request.device_id.as_deref().map(check_device_id).transpose()?;
     if request.login_type == Some(LoginType::ApplicationService) {
         let user_id = appservice_users.register(&raw).await?;
-        return welcome(&sessions, user_id, address, request).await.map(Interactive::Done);
+        let by = Some(appservice_users.caller(&raw)?);
+        return welcome(&sessions, user_id, address, by, request).await.map(Interactive::Done);
     }
     let stage = settings.registration.stage()?;
     if request.kind != RegistrationKind::User {
@@ -141,7 +142,7 @@ pub(crate) async fn register(
         }
     }
     applications.end(session);
-    welcome(&sessions, user_id, address, request).await.map(Interactive::Done)
+    welcome(&sessions, user_id, address, None, request).await.map(Interactive::Done)
 }
 
 /// Logs a new user in, unless the request says not to.
@@ -149,6 +150,7 @@ async fn welcome(
     sessions: &Sessions,
     user_id: OwnedUserId,
     address: Address,
+    appservice: Option<String>,
     request: register::Request,
 ) -> Result<register::Response> {
     let mut response = register::Response::new(user_id);
@@ -158,6 +160,7 @@ async fn welcome(
             display_name: request.initial_device_display_name,
             wants_refresh_token: request.refresh_token,
             address: Some(address),
+            appservice,
         };
         let started = sessions.start(&response.user_id, new).await?;
         response.access_token = Some(started.tokens.access_token);

@@ -108,9 +108,12 @@ impl Visits {
             let purpose = Purpose::Visit { page, needs_fresh_login: age == LoginAge::Fresh };
             return Ok(Err(send_to(sso, &provider, purpose).await?));
         }
-        if form_id.as_ref().is_some_and(|id| !self.forms.is_fresh(id)) {
-            let refusal = MatrixError::forbidden("This page has expired. Log in again");
-            return Ok(Err(self.login_page(false, Some(refusal))));
+        if let Some(id) = form_id.as_ref().filter(|id| !self.forms.is_fresh(id)) {
+            let notice = match registration_token.is_some() && self.forms.is_spent(id) {
+                true => "Your account has been created. Log in to go on",
+                false => "This page has expired. Log in again",
+            };
+            return Ok(Err(self.login_page(false, Some(notice))));
         }
         let who = match &registration_token {
             Some(token) => self.register(username.trim(), password, token.trim(), address).await,
@@ -121,7 +124,9 @@ impl Visits {
         }
         match who {
             Ok(who) => self.entrance.recheck(&who).await.map(|()| Ok(self.begin(who, uri.path()))),
-            Err(refusal) => Ok(Err(self.login_page(registration_token.is_some(), Some(refusal)))),
+            Err(refusal) => {
+                Ok(Err(self.login_page(registration_token.is_some(), Some(refusal.message()))))
+            }
         }
     }
 
@@ -178,7 +183,7 @@ impl Visits {
         Ok(Identified { proof: accounts.prove(&user_id, password).await?, user_id })
     }
 
-    fn login_page(&self, wants_account: bool, refusal: Option<MatrixError>) -> Page {
+    fn login_page(&self, wants_account: bool, notice: Option<&str>) -> Page {
         let Settings { server_name, passwords, registration, .. } = &*self.settings;
         let credentials = |autocomplete: &str| {
             html! {
@@ -188,7 +193,7 @@ impl Visits {
             }
         };
         let content = html! {
-            @if let Some(refusal) = refusal { p role="alert" { strong { (refusal.message()) "." } } }
+            @if let Some(notice) = notice { p role="alert" { strong { (notice) "." } } }
             @if *passwords == PasswordLogin::On {
                 form method="post" { (credentials("current-password")) button { "Log in" } }
                 @if self.settings.mailer.is_some() { a.quiet href=(self.settings.url_of(FORGOTTEN_PASSWORD_PATH)) { "Forgotten your password?" } }

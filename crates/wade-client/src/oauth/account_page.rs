@@ -19,8 +19,9 @@ use wade_store::devices::Device;
 
 use super::ACCOUNT_PATH;
 use crate::{
-    account::{Closing, EmailLinks, Entrance, LoginAge, Page, Visit, Visits},
+    account::{Closing, EmailLinks, Entrance, LoginAge, Page, Repeats, Visit, Visits},
     settings::{PasswordLogin, Settings},
+    suspension,
 };
 
 const RESET: &str = "org.matrix.cross_signing_reset";
@@ -77,53 +78,71 @@ struct Form {
 }
 
 pub(crate) async fn page(
-    (visits, links, closing, resets): (Visits, EmailLinks, Closing, IdentityResets),
+    (visits, links, closing, resets, repeats): (
+        Visits,
+        EmailLinks,
+        Closing,
+        IdentityResets,
+        Repeats,
+    ),
     _: Anyone,
     request: Incoming,
 ) -> Result<Page> {
-    Page::or_refusal(async {
-        let visit = match visits.admit(&request, LoginAge::Fresh).await? {
-            Ok(visit) => visit,
-            Err(login) => return Ok(login),
-        };
-        let (query, form): (Query, Form) = (request.query()?, request.form()?);
-        let (Entrance { accounts, sessions, passwords, .. }, user) =
-            (&links.entrance, &visit.who.user_id);
-        if form.deactivate {
-            closing.by_its_user(user, form.erase).await?;
-            return Ok(Page::new("Your account is deactivated", html! {}));
-        } else if form.reset_identity {
-            resets.allowed.insert(user.to_string(), ());
-            return Ok(Page::done());
-        } else if let Some(password) = form.new_password {
-            passwords.require()?;
-            sessions.commit(user, accounts.password_change(user, password).await?).await?;
-            return Ok(Page::new(
-                "Your password is changed",
-                html! { p { "Your devices are still logged in." } },
-            ));
-        } else if let Some(address) = &form.add_email {
-            let (email, purpose) =
-                (Email::parse(address)?, Purpose::Add(Some(links.holder(user).await?)));
-            links.validations()?.begin(email, purpose, None, request.address()).await?;
-            return Ok(Page::new(
-                "Check your email",
-                html! { p { "Follow the link that has been sent to " (address) "." } },
-            ));
-        } else if let Some(address) = &form.remove_email {
-            links.emails.change(user, |it| it != address, &[]).await?;
-        } else if let Some(chosen) = &form.log_out {
-            sessions.end(user, |device| device == chosen).await?;
-        }
-        let mut devices = sessions.devices(user).await?;
-        devices.retain(|it| query.device_id.as_ref().is_none_or(|id| it.device_id == *id));
-        let emails = emails(&visit, &links).await?;
-        Ok(Page::new(
-            user.as_str(),
-            content(&visit, &devices, emails, query.action.as_deref(), *passwords),
-        ))
-    })
-    .await
+    repeats
+        .answer(&request, async {
+            let visit = match visits.admit(&request, LoginAge::Fresh).await? {
+                Ok(visit) => visit,
+                Err(login) => return Ok(login),
+            };
+            let (query, form): (Query, Form) = (request.query()?, request.form()?);
+            let (Entrance { accounts, sessions, passwords, .. }, user) =
+                (&links.entrance, &visit.who.user_id);
+            if form.deactivate {
+                closing.close(user, form.erase).await?;
+                return Ok(Page::new("Your account is deactivated", html! {}).ending_the_visit());
+            } else if form.reset_identity {
+                resets.allowed.insert(user.to_string(), ());
+                return Ok(Page::done());
+            } else if let Some(password) = form.new_password {
+                passwords.require()?;
+                sessions.commit(user, accounts.password_change(user, password).await?).await?;
+                return Ok(Page::new(
+                    "Your password is changed",
+                    html! { p { "Your devices are still logged in." } },
+                )
+                .ending_the_visit());
+            } else if (form.add_email.is_some() || form.remove_email.is_some())
+                && accounts.is_suspended(user).await?
+            {
+                return Err(suspension::refusal());
+            } else if let Some(address) = &form.add_email {
+                let (email, purpose) =
+                    (Email::parse(address)?, Purpose::Add(Some(links.holder(user).await?)));
+                links.validations()?.begin(email, purpose, None, request.address()).await?;
+                return Ok(Page::new(
+                    "Check your email",
+                    html! { p { "Follow the link that has been sent to " (address) "." } },
+                ));
+            } else if let Some(address) = &form.remove_email {
+                links.emails.change(user, |it| it != address, &[]).await?;
+            } else if let Some(chosen) = &form.log_out {
+                sessions.end(user, |device| device == chosen).await?;
+                if query.device_id.as_ref() == Some(chosen) {
+                    return Ok(Page::new(
+                        "The device is logged out",
+                        html! { p { "You can close this page." } },
+                    ));
+                }
+            }
+            let mut devices = sessions.devices(user).await?;
+            devices.retain(|it| query.device_id.as_ref().is_none_or(|id| it.device_id == *id));
+            let emails = emails(&visit, &links).await?;
+            Ok(Page::new(
+                user.as_str(),
+                content(&visit, &devices, emails, query.action.as_deref(), *passwords),
+            ))
+        })
+        .await
 }
 
 async fn emails(visit: &Visit, links: &EmailLinks) -> Result<Markup> {

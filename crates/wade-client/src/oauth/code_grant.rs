@@ -15,7 +15,7 @@ use super::{
     refusal::refusal,
     scope::Scope,
 };
-use crate::account::{Identified, LoginAge, Page, Visits};
+use crate::account::{Identified, LoginAge, Page, Repeats, Visits};
 
 const CODE_LIFETIME: Duration = Duration::from_mins(2);
 
@@ -64,11 +64,11 @@ impl CodeGrants {
 
 /// A faulty request gets a page. To send the browser back with it would let anybody use us to redirect.
 pub(crate) async fn authorize(
-    (visits, grants): (Visits, CodeGrants),
+    (visits, grants, repeats): (Visits, CodeGrants, Repeats),
     _: Anyone,
     incoming: Incoming,
 ) -> Result<Page> {
-    Page::or_refusal(async {
+    repeats.answer(&incoming, async {
         let request: Request = incoming.query()?;
         let (client, scope) = (Client::with_id(&request.client_id)?, Scope::parse(&request.scope)?);
         if !client.has_registered(&request.redirect_uri) {
@@ -107,6 +107,7 @@ impl Request {
         }
     }
 
+    /// A code works once, and only with the verifier that its client keeps.
     fn answer(&self, name: &str, value: &str) -> Page {
         let (mut url, in_fragment) =
             (self.redirect_uri.clone(), self.response_mode.as_deref() == Some("fragment"));
@@ -119,5 +120,6 @@ impl Request {
             true => format!("{}#{}", self.redirect_uri, url.query().unwrap_or_default()),
             false => url.into(),
         })
+        .ending_the_visit()
     }
 }

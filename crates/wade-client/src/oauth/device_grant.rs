@@ -18,7 +18,7 @@ use super::{
     scope::Scope,
 };
 use crate::{
-    account::{Identified, LoginAge, Page, Visits},
+    account::{Identified, LoginAge, Page, Repeats, Visits},
     rate_limit::Limiters,
     settings::Settings,
 };
@@ -123,7 +123,7 @@ pub(crate) async fn begin(
 
 /// The page on which the user allows it. Only somebody who has logged in can try a code, at a rate.
 pub(crate) async fn link(
-    (visits, grants, limiters): (Visits, DeviceGrants, Arc<Limiters>),
+    (visits, grants, limiters, repeats): (Visits, DeviceGrants, Arc<Limiters>, Repeats),
     _: Anyone,
     request: Incoming,
 ) -> Result<Page> {
@@ -131,7 +131,7 @@ pub(crate) async fn link(
     struct Query {
         code: Option<String>,
     }
-    Page::or_refusal(async {
+    repeats.answer(&request, async {
         let Some(code) = request.query::<Query>()?.code else { return Ok(ask_for_code()) };
         let code = code.to_ascii_uppercase().replace(['-', ' '], "");
         let visit = match visits.admit(&request, LoginAge::Any).await? {
@@ -154,7 +154,7 @@ pub(crate) async fn link(
             false => (Decision::Denied, "The device is refused"),
         };
         grants.while_pending(&code, |grant| grant.decision = decision)?;
-        Ok(Page::new(title, html! { p { "You can close this page." } }))
+        Ok(Page::new(title, html! { p { "You can close this page." } }).ending_the_visit())
     })
     .await
 }

@@ -78,6 +78,7 @@ pub(crate) async fn issue(
         display_name: client.client_name,
         wants_refresh_token: true,
         address: Some(address),
+        appservice: None,
     };
     Ok(Issued {
         tokens: entrance.start_session(&who, new).await.map_err(as_oauth("invalid_grant"))?.tokens,

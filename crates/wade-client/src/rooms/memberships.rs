@@ -56,6 +56,17 @@ impl Memberships {
         joined(spawn(async move {
             let introduction = this.introduction(&user, None).await?;
             this.enter(&id, &user, via, introduction.clone(), own_content).await?;
+            let owner = user.clone();
+            // A deactivation leaves the rooms that it finds, and may have come during the join.
+            if this
+                .store
+                .read(move |store| store.account(&owner))
+                .await?
+                .is_some_and(|it| it.is_deactivated)
+            {
+                this.leave(&id, &user, None).await?;
+                return Err(MatrixError::forbidden("The account has been deactivated"));
+            }
             this.renew_introduction(&id, &user, &introduction).await;
             Ok(())
         }))
@@ -208,20 +219,6 @@ impl Memberships {
         self.leave(id, user, None).await?;
         // They would lose what they may read of an earlier stay.
         if invite.departure.is_none() { self.forget(id, user).await } else { Ok(()) }
-    }
-
-    /// Leaves each of the user's rooms, and ends their invites and knocks.
-    pub async fn leave_all(&self, user: &UserId) -> Result<()> {
-        let owner = user.to_owned();
-        for MembershipRecord { room_id, .. } in
-            self.store.read(move |store| store.memberships(&owner)).await?
-        {
-            // One room that cannot be left must not keep the user in the others.
-            if let Err(error) = self.leave(&room_id, user, None).await {
-                tracing::warn!(room = %room_id, %user, "a room could not be left: {error}");
-            }
-        }
-        Ok(())
     }
 
     pub(super) async fn forget(&self, id: &RoomId, user: &UserId) -> Result<()> {

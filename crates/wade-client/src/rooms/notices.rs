@@ -12,11 +12,10 @@ use ruma::{
 use serde_json::{Map, json, value::RawValue};
 use tokio::sync::Mutex;
 use wade_account_data::AccountData;
-use wade_accounts::NOTICES_LOCALPART;
 use wade_graph::{Draft, Membership};
 use wade_http::{MatrixError, Result};
 use wade_rooms::{ClientTransaction, Room, Rooms};
-use wade_store::{Batch, Store};
+use wade_store::{Batch, Store, accounts::NOTICES_LOCALPART};
 
 use super::{content_from, create::Blueprint, texts};
 use crate::{account_data::tags, settings::Settings};

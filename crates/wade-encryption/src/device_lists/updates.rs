@@ -29,9 +29,6 @@ pub(super) fn device_update(
             if let Some(keys) = Signed::parse_if_any(device.keys.as_deref())? {
                 content["keys"] = json!(keys);
             }
-            if let Some(name) = device.display_name {
-                content["device_display_name"] = name.into();
-            }
         }
     }
     Edu::new("m.device_list_update", &content).map(Some)

@@ -23,8 +23,6 @@ pub struct UserDevices {
 #[derive(Debug, Serialize)]
 struct Device {
     device_id: OwnedDeviceId,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    device_display_name: Option<String>,
     keys: Signed,
 }
 
@@ -37,7 +35,7 @@ impl IdentityKeys {
         let answer = move |store: &Store| {
             let mut answer = KeysAnswer::default();
             for (user, wanted) in local {
-                let keys = UserKeys::load(store, &user)?;
+                let keys = UserKeys::load_without_names(store, &user)?;
                 answer.add(user, keys, &wanted);
             }
             Ok(answer)
@@ -54,14 +52,10 @@ impl IdentityKeys {
         let answer = move |store: &Store| {
             // The version is read first. If the keys are newer, their announcement follows anyway.
             let stream_id = store.device_list_version(&user_id)?.version;
-            let mut keys = UserKeys::load(store, &user_id)?;
+            let mut keys = UserKeys::load_without_names(store, &user_id)?;
             let devices = store.devices(&user_id)?.into_iter().filter_map(|device| {
                 let keys = keys.devices.remove(&device.device_id)?;
-                Some(Device {
-                    device_id: device.device_id,
-                    device_display_name: device.display_name,
-                    keys,
-                })
+                Some(Device { device_id: device.device_id, keys })
             });
             let devices = devices.collect();
             Ok(UserDevices {

@@ -105,6 +105,17 @@ impl Engine {
         self.log.count_withdrawal();
     }
 
+    /// For an event whose verdict has gone against it. If it was withdrawn while it
+    /// [awaited that](crate::View::awaits_its_verdict), bridges have yet to delete it.
+    pub(crate) fn repeat_withdrawal(&mut self, event: &Event) -> Result<()> {
+        let room = self.buffer.cache.number;
+        if self.buffer.cache.store.was_withdrawn(room, event.id())? {
+            self.buffer.batch.add_withdrawal(room, event.id());
+            self.log.count_withdrawal();
+        }
+        Ok(())
+    }
+
     /// Shows a hidden event after all. Its successors have been shown, so it goes into no timeline.
     fn reinstate(&mut self, event: &Event, row: LogRow) -> Result<()> {
         let is_history = row.log_index < LogIndex::start_of(row.log_index.participation())

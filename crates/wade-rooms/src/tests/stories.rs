@@ -300,6 +300,35 @@ fn a_boundary_event_that_is_set_aside_awaits_its_verdict_so_no_bridge_is_made_to
 }
 
 #[test]
+fn an_event_that_is_set_aside_and_then_rejected_is_withdrawn_again_for_bridges() {
+    let mut story = story();
+    let join = [story.mallorys_join.clone()];
+    let ban = story.model.add_after(member(FOUNDER, MALLORY, "ban"), &join, &[]);
+    let name = draft(MALLORY, "m.room.name", Some(""), json!({"name": "old"}));
+    let name = story.model.add_after(name, &[ban], &join);
+    story.model.order.truncate(story.model.order.len() - 2);
+    story.model.add(message(FOUNDER, "deep enough"));
+    let mut server = story.ada_joins();
+    server.push(&story.model, &name);
+    server.fetch_all(&story.model);
+    let parent = server.engine.status().resync.unwrap().join_parents.remove(0);
+    server.supply_state(&story.model, &parent);
+    server.engine.set_aside(&name).unwrap();
+    server.run();
+    assert_eq!(story.withdrawn(&server), [&*name]);
+    let now = || story.store.latest_moment().unwrap().position;
+    let told = now();
+
+    server.supply_state(&story.model, &name);
+
+    let view = server.view();
+    let event = view.to_be_redacted(&name, view.status().state).unwrap().unwrap();
+    assert!(!view.awaits_its_verdict(&event, view.status().state).unwrap());
+    assert_eq!(view.withdrawn(told, now()).unwrap(), [&*name]);
+    assert_eq!(story.withdrawn(&server), [&*name], "whoever reads both notices at once gets one");
+}
+
+#[test]
 fn a_message_that_is_set_aside_stays_in_the_timeline_if_the_current_state_allows_it() {
     let (story, mut server, boundary_event) = set_aside(message(MALLORY, "old"));
 

@@ -177,8 +177,14 @@ impl Store {
         until: StreamPosition,
     ) -> Result<Vec<OwnedEventId>> {
         let sql =
-            "SELECT event_id FROM withdrawals WHERE room = ?1 AND position > ?2 AND position <= ?3";
+            "SELECT event_id FROM withdrawals WHERE room = ?1 AND position > ?2 AND position <= ?3
+             GROUP BY event_id ORDER BY MIN(position), event_id";
         self.values(sql, params![room, since, until])
+    }
+
+    pub fn was_withdrawn(&self, room: RoomNumber, event: &EventId) -> Result<bool> {
+        let sql = "SELECT 1 FROM withdrawals WHERE room = ?1 AND event_id = ?2 LIMIT 1";
+        Ok(self.value::<i64>(sql, params![room, event])?.is_some())
     }
 
     /// How many events have been withdrawn.

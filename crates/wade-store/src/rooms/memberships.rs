@@ -154,6 +154,13 @@ impl Store {
         self.rows(sql, params![Packed(Membership::Invite)])
     }
 
+    /// The rooms that deactivated users are still in, are invited to or knock on.
+    pub fn rooms_of_deactivated_users(&self) -> Result<Vec<(OwnedUserId, OwnedRoomId)>> {
+        let sql = "SELECT user_id, room_id FROM accounts JOIN memberships USING (user_id)
+                   WHERE is_deactivated = 1 AND membership NOT IN (?1, ?2)";
+        self.rows(sql, params![Packed(Membership::Leave), Packed(Membership::Ban)])
+    }
+
     /// Those of our users who have had to do with a room. No index serves this.
     pub fn users_in(&self, room: &RoomId) -> Result<Vec<(OwnedUserId, Membership)>> {
         let sql = "SELECT user_id, membership FROM memberships WHERE room_id = ?1";

@@ -71,6 +71,8 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("content_changes.sql"),
     include_str!("logins.sql"),
     include_str!("delayed_devices.sql"),
+    include_str!("refused_items.sql"),
+    include_str!("appservice_sessions.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

@@ -1,9 +1,9 @@
 //! Calling the running server's admin API as its operator.
 
-use std::{fs, net::SocketAddr, time::Duration};
+use std::{fmt, fs, net::SocketAddr, time::Duration};
 
 use anyhow::{Context, Result, bail};
-use http::{Method, Request, header::AUTHORIZATION};
+use http::{Method, Request, StatusCode, header::AUTHORIZATION};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use ruma::OwnedServerName;
 use serde_json::Value;
@@ -15,6 +15,16 @@ use crate::{data_dir::OPERATOR_TOKEN_FILE, settings::Settings};
 const LIMITS: Limits = Limits { timeout: Duration::from_hours(1), max_bytes: 1 << 30 };
 /// A query that asks for a whole list as one page.
 pub(super) const EVERYTHING: &str = "limit=1000000000";
+
+/// The server has answered that there is no such thing.
+#[derive(Debug)]
+pub(super) struct NotFound(String);
+
+impl fmt::Display for NotFound {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
 
 pub(super) struct Api {
     pub server_name: OwnedServerName,
@@ -72,6 +82,7 @@ impl Api {
         let body: Value = serde_json::from_slice(answer.body()).unwrap_or_default();
         match (answer.status(), body["error"].as_str()) {
             (status, _) if status.is_success() => Ok(body),
+            (StatusCode::NOT_FOUND, Some(why)) => bail!(NotFound(why.to_owned())),
             (_, Some(why)) => bail!("{why}"),
             (status, None) => bail!("the server answered {status}"),
         }

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Subcommand;
 use http::Method;
 use ruma::OwnedRoomId;
 use serde_json::{Value, json};
 
 use super::{
-    api::{Api, EVERYTHING, items},
+    api::{Api, EVERYTHING, NotFound, items},
     table::{self, flags, text, time},
 };
 use crate::secrets::new_token;
@@ -81,8 +81,12 @@ impl Command {
         match self {
             Self::List => list(api).await?,
             Self::Create { user, admin } => {
-                let existing = call(Method::GET, "v2/users", &user, Value::Null).await;
-                ensure!(existing.is_err(), "{user} exists already");
+                // After any other failure, the password of an account could be replaced.
+                match call(Method::GET, "v2/users", &user, Value::Null).await {
+                    Ok(_) => bail!("{user} exists already"),
+                    Err(error) if error.is::<NotFound>() => {}
+                    Err(error) => return Err(error),
+                }
                 let body = json!({ "password": password, "admin": admin });
                 let account = call(Method::PUT, "v2/users", &user, body).await?;
                 println!("Created {}, with the password {password}", text(&account["name"]));

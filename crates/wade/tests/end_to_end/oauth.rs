@@ -255,3 +255,52 @@ async fn a_login_form_that_a_browser_sends_again_lets_nobody_in() {
     server.crash_and_restart().await;
     assert!(!post(&url, &form).await.text().contains("ticket"));
 }
+
+#[tokio::test]
+async fn a_form_that_is_sent_twice_reports_what_it_has_done() {
+    let (_server, app) = App::start().await;
+    let twice = async |url: &str, field, value| {
+        let form = [("ticket", &*ticket(url).await), (field, value)];
+        let (first, second) = tokio::join!(post(url, &form), post(url, &form));
+        assert_eq!(
+            (first.text(), first.header("location")),
+            (second.text(), second.header("location"))
+        );
+        second
+    };
+    let (login, account) = (app.login_url(), app.url("account_management_uri"));
+
+    app.session(&twice(&login, "consent", "true").await).await.get("/account/whoami").await.ok();
+    let begun = app.ask("device_authorization_endpoint", &[("scope", SCOPE)]).await;
+    let link = begun["verification_uri_complete"].as_str().unwrap();
+    assert!(twice(link, "consent", "true").await.text().contains("is logging in"));
+    let device = format!("{account}?device_id=PHONE12345");
+    assert!(twice(&device, "log_out", "PHONE12345").await.text().contains("is logged out"));
+    assert!(twice(account, "new_password", PASSWORD).await.text().contains("is changed"));
+    assert!(twice(account, "deactivate", "true").await.text().contains("is deactivated"));
+
+    let id = Browser::default().get(&login).await.field("form_id");
+    let form = [
+        ("form_id", &*id),
+        ("username", "bob"),
+        ("password", PASSWORD),
+        ("registration_token", ""),
+    ];
+    post(&login, &form).await;
+    let again = post(&login, &form).await;
+    assert!(again.text().contains("has been created") && !again.text().contains("ticket"));
+}
+
+#[tokio::test]
+async fn the_account_page_sends_no_mail_for_a_suspended_user() {
+    let (server, app) = App::start().await;
+    let suspend = format!("/_synapse/admin/v1/suspend/@ada:{}", server.name());
+    app.api
+        .with_token(&server.operator_token())
+        .put(&suspend, json!({ "suspend": true }))
+        .await
+        .ok();
+    let page = app.url("account_management_uri");
+    let form = [("ticket", &*ticket(page).await), ("add_email", "bob@example.org")];
+    post(page, &form).await.refused(403, "suspended");
+}

@@ -78,24 +78,14 @@ known_issues! { backlogs:
 }
 
 known_issues! { everyday_use:
-    a_deactivation_after_a_restore_leaves_every_room
-        => "the command succeeded with",
     a_name_changed_after_a_restore_reaches_the_room
         => "which has caught up",
     an_email_address_is_handled_as_the_standards_say
         => "folded address does not log in",
     an_email_can_be_asked_for_under_r0
         => "M_UNRECOGNIZED for",
-    a_bridge_can_count_its_one_time_keys
-        => "expected a map at line",
-    a_bridge_gets_a_kick_before_the_invite_that_follows_it
-        => "a running bridge got",
-    a_bridge_is_not_given_what_was_redacted_during_its_outage
-        => "s after the redaction the bridge came back and was given",
     a_bridge_is_told_of_a_returning_users_new_device
         => "no transaction names Bob as",
-    a_refused_item_keeps_back_no_event_of_an_outage
-        => "s after it was back and had pinged",
     a_list_does_not_narrow_the_state_that_a_subscription_asks_for
         => "a subscription to all the state of a room of three has the members",
     a_long_nickname_does_not_stop_a_rooms_threads_on_postgresql
@@ -122,10 +112,6 @@ known_issues! { everyday_use:
         => "both servers are up",
     a_denied_servers_words_reach_no_user
         => "spam as a reason",
-    a_user_who_blocks_invites_gets_server_notices
-        => "the command said",
-    redacting_a_user_reaches_what_nobody_has_scrolled_to
-        => "the command succeeded with",
     a_badge_is_cleared_despite_a_gateways_hiccup
         => "s after the gateway is back the phone",
     a_mention_beside_a_few_kilobytes_of_json_counts
@@ -284,6 +270,8 @@ fixed! { notifications:
 }
 
 fixed! { moderation:
+    redacting_a_user_reaches_what_nobody_has_scrolled_to,
+    a_user_who_blocks_invites_gets_server_notices,
     a_delayed_leave_cannot_reject_a_server_notice,
     a_denied_servers_invite_reaches_no_bridge,
     a_half_refused_admin_change_is_logged,
@@ -312,11 +300,16 @@ fixed! { clients:
 }
 
 fixed! { bridges:
+    a_bridge_can_count_its_one_time_keys,
+    a_bridge_gets_a_kick_before_the_invite_that_follows_it,
+    a_bridge_is_not_given_what_was_redacted_during_its_outage,
+    a_refused_item_keeps_back_no_event_of_an_outage,
     new_users_join_the_first_rooms_despite_double_puppeting,
     no_transaction_id_is_used_again_after_a_clock_was_corrected,
 }
 
 fixed! { accounts:
+    a_deactivation_after_a_restore_leaves_every_room,
     a_locked_user_cannot_refresh_their_tokens,
     a_locked_users_pusher_is_sent_nothing,
     a_logged_out_thief_cannot_act_through_a_delayed_event,

@@ -78,6 +78,9 @@ impl Engine {
             self.reconcile(event, finding)?;
         }
         let is_shown = verdict == Verdict::Accepted && !soft_fails;
+        if !is_shown && earlier == Some(Verdict::Accepted) {
+            self.repeat_withdrawal(event)?;
+        }
         let has_a_place = is_shown && !(was_hidden && self.holds_back(event)?);
         let display = if has_a_place { self.display(event, arrival)? } else { Display::Hidden };
         let display = self.append(event, display)?;

@@ -3,7 +3,9 @@
 mod acting;
 mod attacks;
 pub(crate) mod bridge;
+mod outages;
 mod queries;
+mod sessions;
 mod transactions;
 
 use serde_json::json;

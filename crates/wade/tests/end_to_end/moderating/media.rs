@@ -5,7 +5,7 @@ use serde_json::json;
 
 use super::{last_word, line_with, try_wade, wade};
 use crate::{
-    harness::{Server, User, World},
+    harness::{Server, User, Wire, World, eventually},
     media::{download, picture, thumbnail, thumbnail_path, upload},
 };
 
@@ -104,5 +104,53 @@ async fn no_upload_that_a_quarantined_room_names_is_served() {
     wade(&home, &format!("media quarantine {room}")).await;
     for file in &files {
         is_gone_for(&eve, file).await;
+    }
+}
+
+#[tokio::test]
+async fn the_quarantine_of_a_room_fetches_its_history_or_says_that_it_could_not() {
+    let world = World::new();
+    let (home, (hub, gate)) = tokio::join!(world.wade(), world.gated_wade());
+    let (ada, eve) = (home.user("ada").await, hub.user("eve").await);
+    let room = eve.create_public_room().await;
+    for number in 0..300 {
+        eve.send(&room, "m.room.message", json!({ "url": format!("mxc://a.test/{number}") })).await;
+    }
+    gate.hold("/backfill");
+    ada.join(&room, hub.name()).await;
+    ada.state(&room).await;
+    ada.leave(&room).await;
+    let quarantine = format!("media quarantine {room}");
+    for command in [&quarantine, &format!("users redact {}", eve.id)] {
+        let complaint = try_wade(&home, command).await.unwrap_err();
+        assert!(complaint.contains("was not searched"), "{complaint}");
+    }
+
+    gate.release();
+    ada.join(&room, hub.name()).await;
+
+    assert_eq!(last_word(&wade(&home, &quarantine).await), "300");
+}
+
+#[tokio::test]
+async fn the_quarantine_of_a_user_covers_what_they_have_reserved_or_are_uploading() {
+    let home = World::new().wade().await;
+    let eve = home.user("eve").await;
+    let reserved = eve.post("/_matrix/media/v1/create", json!({})).await.text("content_uri");
+    let (mut wire, token) =
+        (Wire::plain(eve.address()).await, format!("Authorization: Bearer {}", eve.token));
+    wire.send_head("POST", "/_matrix/media/v3/upload", &[&token, "Content-Length: 4"]).await;
+    wire.send(b"Sp").await;
+
+    let covers_both =
+        async || (last_word(&wade(&home, "media quarantine eve").await) == "2").then_some(());
+    eventually("the upload has begun", covers_both).await;
+
+    wire.send(b"am").await;
+    let uploaded = wire.answer().await.unwrap().text("content_uri");
+    let [reserved, uploaded] = [&reserved, &uploaded].map(|it| it.trim_start_matches("mxc://"));
+    eve.put(&format!("/_matrix/media/v3/upload/{reserved}"), json!({})).await.ok();
+    for uri in [reserved, uploaded] {
+        is_gone_for(&eve, uri).await;
     }
 }

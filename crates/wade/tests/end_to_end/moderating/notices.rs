@@ -48,3 +48,13 @@ async fn nobody_can_register_the_sender_of_notices() {
     let body = json!({ "username": "_server", "auth": { "type": "m.login.dummy" } });
     server.client().post("/register", body).await.refused(400, "M_EXCLUSIVE");
 }
+
+#[tokio::test]
+async fn a_user_cannot_ignore_the_sender_of_notices() {
+    let server = World::new().wade().await;
+    let ada = server.user("ada").await;
+    let ignored = json!({ "ignored_users": { format!("@_server:{}", server.name()): {} } });
+    ada.put(&format!("/user/{}/account_data/m.ignored_user_list", ada.id), ignored).await.ok();
+    wade(&server, "users notify ada Hello").await;
+    assert_eq!(ada.sync(None).await["rooms"]["invite"].as_object().map(|it| it.len()), Some(1));
+}

@@ -1,7 +1,10 @@
 use serde_json::json;
 
 use super::{last_word, line_with, log_in, sees_leave, try_wade, wade};
-use crate::harness::{User, World, eventually};
+use crate::{
+    harness::{Puppet, User, World, eventually},
+    joining::{Pen, pdu, push},
+};
 
 const USERS: &str = "/_synapse/admin/v2/users";
 
@@ -142,4 +145,38 @@ async fn registrations_and_logins_are_in_the_log_but_no_name_that_may_be_a_passw
         assert!(super::line_with(&log, what).contains(&ada.id), "{log}");
     }
     assert!(log.matches("a login failed").count() == 2 && !log.contains("hunter2"), "{log}");
+}
+
+#[tokio::test]
+async fn a_join_that_ends_after_a_deactivation_is_followed_by_a_leave() {
+    let world = World::new();
+    let (home, (hub, gate)) = tokio::join!(world.wade(), world.gated_wade());
+    let (eve, bob) = (home.user("eve").await, hub.user("bob").await);
+    let room = bob.create_public_room().await;
+    gate.hold("/send_join");
+
+    let (join, ()) = tokio::join!(eve.try_join(&room, hub.name()), async {
+        gate.is_asked("/send_join").await;
+        wade(&home, "users deactivate eve").await;
+        gate.release();
+    });
+
+    assert_ne!(join.status, 200);
+    sees_leave(&bob, &room, &eve).await;
+}
+
+#[tokio::test]
+async fn a_message_that_is_soft_failed_here_is_redacted_for_the_servers_that_show_it() {
+    let world = World::new();
+    let (home, peer) = tokio::join!(world.wade(), Puppet::new(&world));
+    let ada = super::admin(&home, "ada").await;
+    let room = ada.create_public_room().await;
+    let pen = Pen::of(&peer, &home, &ada, &room).await;
+    let spam = pen.message("Spam", &ada.say(&room, "Welcome").await);
+    ada.post(&format!("/rooms/{room}/ban"), json!({ "user_id": peer.user() })).await.ok();
+    push(&peer, &home, &[pdu(&spam)]).await.ok();
+
+    for count in ["1", "0"] {
+        assert_eq!(last_word(&wade(&home, &format!("users redact {}", peer.user())).await), count);
+    }
 }

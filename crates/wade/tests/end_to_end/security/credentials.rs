@@ -10,7 +10,7 @@ use serde_json::json;
 use crate::harness::{Dialler, Puppet, Server, Wire, World, x_matrix};
 
 /// Routes that anyone may call. Client routes are written without `/_matrix/client/{version}`.
-const PUBLIC: &[&str] = &[
+pub(super) const PUBLIC: &[&str] = &[
     "GET /.well-known/matrix/client",
     "GET /.well-known/matrix/server",
     "GET /_matrix/federation/v1/version",
@@ -115,11 +115,11 @@ impl Route {
         format!("{} {}", self.method, Vec::from_iter(segments).join("/"))
     }
 
-    fn is_in(&self, list: &[&str]) -> bool {
+    pub(super) fn is_in(&self, list: &[&str]) -> bool {
         list.contains(&self.name().as_str())
     }
 
-    fn target(&self, room: &str, user: &str, event: &str) -> String {
+    pub(super) fn target(&self, room: &str, user: &str, event: &str) -> String {
         let segments = self.path.split('/').map(|segment| match segment {
             "{room_id}" | "{room_id_or_alias}" => room,
             "{user_id}" => user,

@@ -42,10 +42,10 @@ async fn an_existing_account_is_linked_if_the_operator_says_so_and_only_once() {
         let page = setup.sign_on(CLIENT, json!({ "sub": "2", "preferred_username": name })).await;
         page.refused(403, "You have no account");
     };
-    for name in ["ada@elsewhere.test", &ada.id, "eve"] {
+    for name in ["ada@elsewhere.test", &ada.id, "eve", "ADA"] {
         as_stranger(name).await;
     }
-    assert_eq!(setup.log_in("1", "Ada").await.id, ada.id);
+    assert_eq!(setup.log_in("1", "ada").await.id, ada.id);
     as_stranger("ada").await;
 }
 
@@ -58,6 +58,7 @@ async fn only_those_with_the_required_claims_get_in_and_only_while_they_have_the
     for claims in [json!({}), json!({ "groups": ["former members"] })] {
         setup.sign_on(CLIENT, claims).await.refused(403, "not among those");
     }
+    setup.server.logs("for want of the required claims").await;
 }
 
 #[tokio::test]
@@ -93,4 +94,23 @@ async fn with_passwords_off_a_password_is_good_for_nothing() {
     assert_eq!(setup.log_in("1", "ada").await.id, ada.id);
     let challenge = ada.post("/account/deactivate", json!({})).await.body;
     assert_eq!(challenge["flows"], json!([{ "stages": ["m.login.sso"] }]));
+}
+
+#[tokio::test]
+async fn a_closed_account_does_not_keep_another_person_of_that_name_out() {
+    let setup = Setup::start(json!({ "link_existing_accounts": true })).await;
+    let first = setup.log_in("1", "sam").await;
+    let operator = setup.server.client().with_token(&setup.server.operator_token());
+    operator.post(&format!("/_synapse/admin/v1/deactivate/{}", first.id), json!({})).await.ok();
+    assert!(setup.log_in("2", "sam").await.id.starts_with("@sam2:"));
+}
+
+#[tokio::test]
+async fn an_admin_is_told_that_external_ids_cannot_be_set() {
+    let setup = Setup::start(json!({})).await;
+    let path = format!("/_synapse/admin/v2/users/{}", setup.server.user("ada").await.id);
+    let operator = setup.server.client().with_token(&setup.server.operator_token());
+    let link = json!({ "external_ids": [{ "auth_provider": "oidc", "external_id": "1" }] });
+    operator.put(&path, link).await.refused(400, "M_INVALID_PARAM");
+    operator.put(&path, json!({ "external_ids": [] })).await.ok();
 }

@@ -86,7 +86,7 @@ async fn deactivate(options: Value, auth_time: Value) -> (Page, Answer) {
 /// The provider was not shown `prompt=login`, and says that the user last logged in long ago, or not when.
 #[tokio::test]
 async fn a_confirmation_takes_a_fresh_login() {
-    for auth_time in [json!(1), Value::Null] {
+    for auth_time in [json!(1), json!(u32::MAX), Value::Null] {
         let (page, answer) = deactivate(json!({}), auth_time).await;
 
         challenged(answer);

@@ -1,0 +1,133 @@
+//! What an application service gets once it is back.
+
+use serde_json::{Value, json};
+
+use super::{Scene, acting_as};
+use crate::{
+    harness::{Puppet, escape, eventually},
+    joining::{Pen, pdu, push},
+};
+
+async fn ping(scene: &Scene) {
+    scene.bot.post("/_matrix/client/v1/appservice/irc/ping", json!({})).await.ok();
+}
+
+async fn has_refused(scene: &Scene, items: usize) {
+    let count = || scene.server.log().matches("is put aside").count();
+    eventually("each has been tried", async || (count() >= items).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_transaction_that_waits_loses_every_copy_of_what_is_redacted_meanwhile() {
+    let mut scene = Scene::new("").await;
+    let ((room, _), invitee) = (scene.bridged_room().await, scene.ghost("irc_gwen").await);
+    let ada = &scene.ada;
+    let redact = async |event: &str, body| {
+        let path = format!("/rooms/{room}/redact/{0}/{0}", escape(event));
+        ada.put(&path, body).await.text("event_id")
+    };
+    scene.bridge.set_unparsable(Some("zq-secret"));
+    let topic = ada.set_topic(&room, "zq-secret").await;
+    ada.post(&format!("/rooms/{room}/invite"), json!({ "user_id": invitee })).await.ok();
+    let next_topic = ada.set_topic(&room, "Harmless").await;
+    let slip = ada.say(&room, "Slip").await;
+    scene.bridge.receives_event(&slip).await;
+    let reason = redact(&slip, json!({ "reason": "zq-secret" })).await;
+    has_refused(&scene, 4).await;
+
+    for event in [&topic, &reason] {
+        redact(event, json!({})).await;
+    }
+    scene.server.kill();
+    scene.bridge.set_unparsable(None);
+    scene.server.start().await;
+
+    for event in [topic, next_topic, reason] {
+        scene.bridge.receives_event(&event).await;
+    }
+    scene.bridge.receives("events", |it| it["state_key"] == *invitee).await;
+    let all = json!(scene.bridge.transactions()).to_string();
+    assert!(!all.contains("zq-secret"), "{all}");
+}
+
+#[tokio::test]
+async fn an_outage_that_begins_with_bad_events_ends_in_order() {
+    let scene = Scene::new("").await;
+    let (room, _) = scene.bridged_room().await;
+    scene.bridge.set_throwing(Some("m.room.message"));
+    for text in ["zq-odd 1", "zq-odd 2", "zq-odd 3", "First", "Second"] {
+        scene.ada.say(&room, text).await;
+    }
+    has_refused(&scene, 5).await;
+
+    scene.bridge.set_throwing(Some("zq-odd"));
+    ping(&scene).await;
+
+    scene.bridge.receives("events", |it| it["content"]["body"] == "Second").await;
+    assert_eq!(scene.bridge.messages(), ["First", "Second"]);
+}
+
+#[tokio::test]
+async fn it_gets_every_invite_to_a_room_that_this_server_has_joined_meanwhile() {
+    let scene = Scene::new("").await;
+    let ((bridged, _), peer) = (scene.bridged_room().await, scene.world.wade().await);
+    scene.bridge.set_failing(true);
+    scene.ada.set_topic(&bridged, "Held up").await;
+    scene.bridge.fails_once_more().await;
+    let bob = peer.user("bob").await;
+    let room = bob.create_public_room().await;
+    for number in 0..230 {
+        let invite = json!({ "user_id": scene.id(&format!("@irc_{number}")) });
+        bob.post(&format!("/rooms/{room}/invite"), invite).await.ok();
+    }
+    scene.ada.join(&room, peer.name()).await;
+    scene.ada.state(&room).await;
+
+    scene.bridge.set_failing(false);
+    ping(&scene).await;
+
+    for topic in ["Back", "Done"] {
+        scene.bridge.receives_event(&scene.ada.set_topic(&bridged, topic).await).await;
+    }
+    let events = scene.bridge.all("events");
+    assert_eq!(events.iter().filter(|it| it["content"]["membership"] == "invite").count(), 230);
+}
+
+#[tokio::test]
+async fn it_is_told_of_keys_that_were_claimed_before_a_restart() {
+    let mut scene = Scene::new("org.matrix.msc3202: true").await;
+    let (room, ghost) = scene.bridged_room().await;
+    assert_eq!(scene.bot.put(&acting_as(&ghost, "/devices/BRIDGE"), json!({})).await.status, 201);
+    let keys = json!({ "one_time_keys": { "signed_curve25519:1": { "key": "1" } } });
+    scene.bot.post(&(acting_as(&ghost, "/keys/upload") + "&device_id=BRIDGE"), keys).await.ok();
+    scene.bridge.set_failing(true);
+    scene.ada.set_topic(&room, "Held up").await;
+    scene.bridge.fails_once_more().await;
+    let claim = json!({ "one_time_keys": { &ghost: { "BRIDGE": "signed_curve25519" } } });
+    scene.ada.post("/keys/claim", claim).await.ok();
+
+    scene.server.crash_and_restart().await;
+    scene.bridge.set_failing(false);
+
+    let is_empty = |body: &Value| {
+        body["org.matrix.msc3202.device_one_time_keys_count"][&ghost]["BRIDGE"]["signed_curve25519"]
+            == 0
+    };
+    let is_told = async || scene.bridge.transactions().iter().any(is_empty).then_some(());
+    eventually("it is told that no key is left", is_told).await;
+}
+
+#[tokio::test]
+async fn it_gets_a_message_that_comes_after_its_senders_next() {
+    let scene = Scene::new("").await;
+    let Scene { world, server, bridge, ada, .. } = &scene;
+    let ((room, _), peer) = (scene.bridged_room().await, Puppet::new(world).await);
+    let pen = Pen::of(&peer, server, ada, &room).await;
+    let first = pen.message("First", &ada.say(&room, "Welcome").await);
+    let second = pen.message("Second", first.id().as_str());
+
+    for message in [second, first] {
+        push(&peer, server, &[pdu(&message)]).await.ok();
+        bridge.receives_event(message.id().as_str()).await;
+    }
+}
