@@ -8,15 +8,15 @@ use tokio::sync::broadcast;
 use wade_appservices::Appservices;
 use wade_graph::Membership;
 use wade_http::{MatrixError, Result};
-use wade_store::{Batch, Store, accounts::Account};
+use wade_store::{
+    Batch, Store,
+    accounts::{Account, NOTICES_LOCALPART},
+};
 
 use crate::{
     passwords::Passwords,
     tokens::{hash, now},
 };
-
-/// The sender of server notices, whose name nobody may take.
-pub const NOTICES_LOCALPART: &str = "_server";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
