@@ -20,7 +20,7 @@ None of the rivals was built.
 ## The choice
 
 It came in `ddd6ec7`. Downloads need an access token unless the operator says otherwise, and are served with headers that keep a browser from running them.
-No file is held in memory except to make its thumbnail. A decoded image may take 144 MiB, and users take turns at one decoder.
+No file is held in memory except to make its thumbnail. A decoded image may take 168 MiB, and users take turns at one decoder.
 
 One run on a busy machine, with a thumbnail of 800 by 600:
 

@@ -8,6 +8,7 @@ use std::{
 
 use ruma::{UserId, events::GlobalAccountDataEventType};
 use serde::{Deserialize, de::IgnoredAny};
+use serde_json::value::RawValue;
 use wade_graph::ServerAcl;
 use wade_store::{Result, Store};
 
@@ -31,19 +32,15 @@ impl PartialEq for IgnoredUsers {
 impl IgnoredUsers {
     /// This blocks. Nobody can ignore themselves.
     pub fn read(store: &Store, user: &UserId, servers: Arc<ServerAcl>) -> Result<Self> {
-        #[derive(Default, Deserialize)]
-        struct Content {
-            ignored_users: BTreeMap<String, IgnoredAny>,
-        }
         let event_type = GlobalAccountDataEventType::IgnoredUserList.to_string();
-        let content: Content =
-            parse_or_default(store.account_data(user, None, &event_type)?.as_deref());
-        let others = content.ignored_users.into_keys().filter(|id| id != user.as_str());
-        Ok(Self {
-            users: Arc::new(others.collect()),
-            blocks_invites: blocks_invites(store, user)?,
-            servers,
-        })
+        let list = store.account_data(user, None, &event_type)?;
+        let users = listed(user, list.as_deref());
+        Ok(Self { users, blocks_invites: blocks_invites(store, user)?, servers })
+    }
+
+    /// As it would be with `list` for the content of the user's `m.ignored_user_list`.
+    pub fn with_list(&self, user: &UserId, list: Option<&RawValue>) -> Self {
+        Self { users: listed(user, list), ..self.clone() }
     }
 
     pub fn contains(&self, user: &UserId) -> bool {
@@ -58,4 +55,13 @@ impl IgnoredUsers {
     pub fn weight(&self) -> usize {
         self.users.iter().map(|id| id.len() + size_of::<String>()).sum()
     }
+}
+
+fn listed(user: &UserId, list: Option<&RawValue>) -> Arc<BTreeSet<String>> {
+    #[derive(Default, Deserialize)]
+    struct Content {
+        ignored_users: BTreeMap<String, IgnoredAny>,
+    }
+    let Content { ignored_users } = parse_or_default(list);
+    Arc::new(ignored_users.into_keys().filter(|id| id != user.as_str()).collect())
 }

@@ -177,7 +177,7 @@ impl Accounts {
     pub async fn identify_with_password(&self, name: &str) -> Result<Option<OwnedUserId>> {
         if name.contains('@') && !name.starts_with('@') {
             let address = name.trim().to_lowercase();
-            if let Some(owner) =
+            if let Some((owner, _)) =
                 self.store.read(move |store| store.owner_of_email(&address)).await?
             {
                 return Ok(Some(owner));

@@ -21,7 +21,7 @@ use wade_tasks::Turns;
 
 use crate::{
     lookups::{Enquirer, Lookups},
-    rooms::Memberships,
+    rooms::ProfileAnnouncer,
     session::Session,
 };
 
@@ -43,13 +43,19 @@ pub struct Profiles {
     server_name: OwnedServerName,
     store: Store,
     lookups: Lookups,
+    announcer: ProfileAnnouncer,
     /// Two changes at once must not take a profile over its size.
     turns: Arc<Turns<OwnedUserId>>,
 }
 
 impl Profiles {
-    pub(crate) fn new(server_name: OwnedServerName, store: Store, lookups: Lookups) -> Self {
-        Self { server_name, store, lookups, turns: Turns::new(1).into() }
+    pub(crate) fn new(
+        server_name: OwnedServerName,
+        store: Store,
+        lookups: Lookups,
+        announcer: ProfileAnnouncer,
+    ) -> Self {
+        Self { server_name, store, lookups, announcer, turns: Turns::new(1).into() }
     }
 
     pub(crate) async fn get(&self, enquirer: Enquirer, user_id: &UserId) -> Result<Profile> {
@@ -97,12 +103,16 @@ impl Profiles {
         Ok(())
     }
 
+    /// The change also reaches each of the user's rooms, though perhaps only after this has returned.
     pub async fn change(&self, user_id: &UserId, change: ProfileChange) -> Result<()> {
         Self::check(&change)?;
         let mut batch = Batch::default();
         batch.change_profile(user_id, change);
-        self.store.commit(batch).await?;
-        Ok(())
+        batch.add_unannounced_profiles(user_id);
+        // Even a commit that fails may have reached the disk.
+        let outcome = self.store.commit(batch).await;
+        self.announcer.announce(user_id).await;
+        Ok(outcome.map(drop)?)
     }
 }
 
@@ -131,25 +141,23 @@ pub(crate) async fn get_avatar_url(
 }
 
 pub(crate) async fn set_displayname(
-    (profiles, memberships): (Profiles, Memberships),
+    profiles: Profiles,
     session: Session,
     request: set_displayname::Request,
 ) -> Result<set_displayname::Response> {
     session.require_own(&request.user_id)?;
     let name = request.displayname.filter(|name| !name.is_empty());
     profiles.change(&session.user_id, ProfileChange::Displayname(name)).await?;
-    memberships.announce_profile(&session.user_id).await?;
     Ok(set_displayname::Response::new())
 }
 
 pub(crate) async fn set_avatar_url(
-    (profiles, memberships): (Profiles, Memberships),
+    profiles: Profiles,
     session: Session,
     request: set_avatar_url::Request,
 ) -> Result<set_avatar_url::Response> {
     session.require_own(&request.user_id)?;
     profiles.change(&session.user_id, ProfileChange::AvatarUrl(request.avatar_url)).await?;
-    memberships.announce_profile(&session.user_id).await?;
     Ok(set_avatar_url::Response::new())
 }
 
@@ -180,7 +188,7 @@ pub(crate) async fn set_field(
 }
 
 pub(crate) async fn delete_field(
-    (profiles, memberships): (Profiles, Memberships),
+    profiles: Profiles,
     session: Session,
     request: Incoming,
 ) -> Result<Json<Value>> {
@@ -197,7 +205,6 @@ pub(crate) async fn delete_field(
             false => ProfileChange::AvatarUrl(None),
         };
         profiles.change(&session.user_id, change).await?;
-        memberships.announce_profile(&session.user_id).await?;
     }
     Ok(Json(json!({})))
 }

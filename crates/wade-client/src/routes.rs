@@ -145,9 +145,36 @@ fn email(routes: Api) -> Api {
         .serve(email::list)
         .amending(amendments::auth, |routes| routes.serve(email::add))
         .serve(email::delete)
-        .serve_raw(Method::POST, email::REQUEST_TO_ADD_PATH, email::request_token)
-        .serve_raw(Method::POST, email::REQUEST_TO_REGISTER_PATH, email::request_token)
-        .serve_raw(Method::POST, email::REQUEST_TO_RESET_PATH, email::request_token)
+        .serve_raw(
+            Method::POST,
+            "/_matrix/client/r0/account/3pid/{medium}/requestToken",
+            email::request_token,
+        )
+        .serve_raw(
+            Method::POST,
+            "/_matrix/client/v3/account/3pid/{medium}/requestToken",
+            email::request_token,
+        )
+        .serve_raw(
+            Method::POST,
+            "/_matrix/client/r0/account/password/{medium}/requestToken",
+            email::request_token,
+        )
+        .serve_raw(
+            Method::POST,
+            "/_matrix/client/v3/account/password/{medium}/requestToken",
+            email::request_token,
+        )
+        .serve_raw(
+            Method::POST,
+            "/_matrix/client/r0/register/{medium}/requestToken",
+            email::request_token,
+        )
+        .serve_raw(
+            Method::POST,
+            "/_matrix/client/v3/register/{medium}/requestToken",
+            email::request_token,
+        )
         .serve_raw(Method::GET, email_pages::CONFIRM_PATH, email_pages::confirm)
         .serve_raw(Method::POST, email_pages::CONFIRM_PATH, email_pages::confirm)
         .serve_raw(Method::GET, FORGOTTEN_PASSWORD_PATH, email_pages::forgotten)

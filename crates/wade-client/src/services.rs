@@ -30,7 +30,7 @@ use crate::{
     profile::Profiles,
     rate_limit::Limiters,
     rooms::{
-        Aliases, Invites, Memberships, Notices, Scheduler, StateWait, Successors,
+        Aliases, Invites, Memberships, Notices, ProfileAnnouncer, Scheduler, StateWait, Successors,
         UpgradesElsewhere, first_rooms::FirstRooms, search::Searches,
     },
     settings::{Settings, WebClients},
@@ -160,12 +160,14 @@ impl Services {
             encryption.device_lists.clone(),
             settings.access_token_lifetime,
         );
+        let announcer = ProfileAnnouncer::start(store.clone(), rooms.clone());
         let memberships = Memberships::new(
             store.clone(),
             rooms.clone(),
             remote.clone(),
             lookups.clone(),
             state_wait,
+            announcer.clone(),
         );
         let first_rooms = FirstRooms {
             chosen: settings.first_rooms.clone(),
@@ -182,6 +184,7 @@ impl Services {
             passwords: settings.passwords,
             sessions: sessions.clone(),
         };
+        wade_tasks::spawn_worker("folding addresses", Emails(store.clone()).fold_stored());
         let validations = settings.mailer.clone().map(|mailer| {
             Validations::new(mailer, us.clone(), settings.url_of(email_pages::CONFIRM_PATH))
         });
@@ -270,7 +273,7 @@ impl Services {
             presence,
             pushers,
             receipts,
-            profiles: Profiles::new(us.clone(), store.clone(), lookups),
+            profiles: Profiles::new(us.clone(), store.clone(), lookups, announcer),
             remote,
             rooms,
             searches: Searches::new(&store),

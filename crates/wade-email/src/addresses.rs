@@ -1,5 +1,7 @@
 //! Whose each address is.
 
+use std::time::Duration;
+
 use ruma::{
     MilliSecondsSinceUnixEpoch, OwnedUserId, UInt, UserId,
     api::error::ErrorCode,
@@ -7,10 +9,11 @@ use ruma::{
 };
 use wade_http::{MatrixError, Result};
 use wade_limits::users;
-use wade_store::{Batch, Store};
+use wade_store::{Batch, Store, emails::folded};
 
 /// The longest that SMTP carries.
 const MAX_BYTES: usize = 254;
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(30);
 
 /// A well-formed address, in lower case.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -25,6 +28,11 @@ impl Email {
 
     pub fn as_str(&self) -> &str {
         self.0.as_ref()
+    }
+
+    /// Whether `address` is this one, in any spelling.
+    pub fn is(&self, address: &str) -> bool {
+        folded(self.as_str()) == folded(address)
     }
 }
 
@@ -54,9 +62,37 @@ impl Emails {
             .collect())
     }
 
+    /// The account whose mail goes to exactly this spelling.
     pub async fn owner(&self, email: &Email) -> Result<Option<OwnedUserId>> {
+        let found = self.find(email).await?;
+        Ok(found.filter(|(_, mailbox)| mailbox == email.as_str()).map(|(user, _)| user))
+    }
+
+    /// The address as its owner has confirmed it, if it has one. Another spelling may be a stranger's.
+    pub async fn as_confirmed(&self, email: Email) -> Result<Email> {
+        let found = self.find(&email).await?;
+        Ok(found.and_then(|(_, mailbox)| Email::parse(&mailbox).ok()).unwrap_or(email))
+    }
+
+    async fn find(&self, email: &Email) -> Result<Option<(OwnedUserId, String)>> {
         let email = email.clone();
         Ok(self.0.read(move |store| store.owner_of_email(email.as_str())).await?)
+    }
+
+    /// Case-folds the addresses that an import or an earlier version has stored.
+    pub async fn fold_stored(self) {
+        let fold = async || -> wade_store::Result<()> {
+            for address in self.0.read(Store::unfolded_emails).await? {
+                let mut batch = Batch::default();
+                batch.fold_email(&address);
+                self.0.commit(batch).await?;
+            }
+            Ok(())
+        };
+        while let Err(error) = fold().await {
+            tracing::warn!("cannot case-fold the stored email addresses yet: {error}");
+            tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+        }
     }
 
     /// Takes away those of a user's addresses that are not `kept`, and gives them the `added` ones.
@@ -70,8 +106,9 @@ impl Emails {
         for ThirdPartyIdentifier { address, .. } in self.of(user).await? {
             if is_kept(&address) { all.push(address) } else { batch.remove_email(user, &address) }
         }
-        for address in added.iter().map(|it| it.as_str().to_owned()) {
-            if all.contains(&address) {
+        for email in added {
+            let address = email.as_str().to_owned();
+            if all.iter().any(|it| email.is(it)) {
                 continue;
             } else if all.len() >= users::EMAIL_ADDRESSES {
                 return Err(MatrixError::forbidden("The account has too many addresses"));

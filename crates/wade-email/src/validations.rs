@@ -7,7 +7,7 @@ use subtle::ConstantTimeEq;
 use wade_accounts::{Expiring, PasswordProof, hash_token, random_word};
 use wade_http::Result;
 use wade_limits::{Address, RateLimiter, RateLimits, strangers};
-use wade_store::devices::TokenHash;
+use wade_store::{devices::TokenHash, emails::folded};
 
 use crate::{Email, Mailer};
 
@@ -57,7 +57,7 @@ struct Shared {
     attempts: Expiring<(String, u64)>,
     by_asker: RateLimiter<Address>,
     /// Links that reset a password by themselves count apart. They serve the owner, whoever has asked for them.
-    by_recipient: RateLimiter<(Email, bool)>,
+    by_recipient: RateLimiter<(String, bool)>,
 }
 
 impl Validations {
@@ -85,7 +85,8 @@ impl Validations {
         let Shared { by_sid, attempts, by_asker, by_recipient, .. } = &*self.0;
         let (client_secret, attempt) =
             client.map(|(secret, nth)| (hash_token(secret), nth)).unzip();
-        let request = format!("{client_secret:?} {purpose:?} {}", email.as_str());
+        let address = folded(email.as_str());
+        let request = format!("{client_secret:?} {purpose:?} {address}");
         let earlier = attempts.update(&request, |it| it.clone());
         let earlier =
             earlier.and_then(|(sid, nth)| Some((by_sid.update(&sid, |it| it.clone())?, sid, nth)));
@@ -106,7 +107,7 @@ impl Validations {
         by_asker.admit(&asker)?;
         let resets = matches!(validation.purpose, Purpose::ResetPassword(_))
             && !validation.is_for_a_client();
-        by_recipient.admit(&(validation.email.clone(), resets))?;
+        by_recipient.admit(&(address, resets))?;
         by_sid.insert(sid.clone(), validation.clone());
         self.mail(&sid, validation).await?;
         if let Some(attempt) = attempt {
@@ -135,10 +136,13 @@ impl Validations {
             // Neither the answer nor its time may show whether an account has the address.
             Purpose::ResetPassword(None) => {}
             Purpose::ResetPassword(Some(Holder { user, .. })) => {
-                let (mailer, subject) =
-                    (mailer.clone(), format!("Reset your password on {server_name}"));
+                let (shared, sid) = (self.0.clone(), sid.to_owned());
+                let subject = format!("Reset your password on {server_name}");
                 let text = text(&format!("reset the password of {user}"));
-                wade_tasks::spawn(async move { mailer.send(email, subject, text).await });
+                wade_tasks::spawn(async move {
+                    let is_valid = || shared.by_sid.update(&sid, |_| ()).is_some();
+                    shared.mailer.send_patiently(email, subject, text, is_valid).await
+                });
             }
         }
         Ok(())

@@ -173,7 +173,8 @@ impl Remote {
     ) -> Result<get_profile_information::v1::Response, RemoteError> {
         let mut request = get_profile_information::v1::Request::new(user.to_owned());
         request.field = field;
-        let answer = self.peer_clients.transport.send(user.server_name(), request).await;
+        let (transport, limits) = (&self.peer_clients.transport, Limits::up_to(sizes::PROFILE));
+        let answer = transport.send_within(user.server_name(), request, limits).await;
         Ok(answer.map_err(Failure::at(user.server_name()))?)
     }
 }

@@ -7,7 +7,7 @@
 //! the blocks' words instead.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     ops::Range,
     sync::Arc,
 };
@@ -16,8 +16,8 @@ use parking_lot::Mutex;
 use ruma::{UserId, events::TimelineEventType};
 use serde::Deserialize;
 use serde_json::Value;
-use wade_graph::{Event, Graph, Membership, Prefix};
-use wade_rooms::{LogIndex, Result, View};
+use wade_graph::{Event, EventIndex, Graph, Membership, Prefix};
+use wade_rooms::{ClientTransaction, LogIndex, Result, View};
 use wade_store::{Batch, rooms::LogRow};
 
 use crate::{
@@ -39,7 +39,7 @@ pub fn filed_until(view: &View, row: LogIndex) -> Result<LogIndex> {
 pub fn rows_for<'q>(
     view: &View,
     user: &UserId,
-    display_name: Option<&str>,
+    display_names: impl Iterator<Item = &'q str>,
     keywords: impl Iterator<Item = &'q Query>,
     rows: Range<LogIndex>,
 ) -> Result<Vec<Range<LogIndex>>> {
@@ -53,7 +53,8 @@ pub fn rows_for<'q>(
         filed.map(|filed| filed.into_iter().map(|row| row..row.next()))
     };
     let mut found = blocks_with(view, &keywords, &rows)?;
-    for name in names_of(user, display_name).chain([EVERYBODY.to_owned()]) {
+    let names = display_names.map(Some).chain([None]).flat_map(|name| names_of(user, name));
+    for name in BTreeSet::from_iter(names.chain([EVERYBODY.to_owned()])) {
         found.extend(filed(&name, rows.clone())?);
     }
     if let Some(first) = found.iter().map(|it| it.start).min() {
@@ -115,10 +116,11 @@ impl Names {
             Some(names) => names,
             unread => unread.insert(names_in_state(view)?),
         };
+        let speech = speech_among(view, rows.iter().map(|(_, event)| &**event))?;
         for (LogRow { log_index, .. }, event) in rows {
             if event.sender().server_name() == view.status().us {
                 names.extend(names_in(event));
-                if is_speech(event) {
+                if speech.contains(&event.index) {
                     // The last in each thread says all, and the parent decides the thread.
                     let parent = Relation::of(event).map(|it| it.parent);
                     last_spoken.insert((event.sender(), parent), *log_index);
@@ -135,9 +137,25 @@ impl Names {
     }
 }
 
-/// A change of profile or a moderator's redaction says nothing of what its sender has read.
-pub fn is_speech(event: &Event) -> bool {
-    event.slot().is_none() && *event.kind() != TimelineEventType::RoomRedaction
+/// Those of our users' `events` that show that their sender has read what came before. A change of
+/// profile, a moderator's redaction and a message that was scheduled say nothing of that.
+pub fn speech_among<'e>(
+    view: &View,
+    events: impl Iterator<Item = &'e Event>,
+) -> Result<BTreeSet<EventIndex>> {
+    let messages = events.filter(|event| {
+        event.sender().server_name() == view.status().us
+            && event.slot().is_none()
+            && *event.kind() != TimelineEventType::RoomRedaction
+    });
+    let mut speech = BTreeSet::from_iter(messages.map(|event| event.index));
+    if !speech.is_empty() {
+        let made_by = view.store().transactions_of_events(view.number(), speech.iter().copied())?;
+        speech.retain(|event| {
+            made_by.get(event).is_none_or(|it| it.scope != ClientTransaction::DELAYED_SCOPE)
+        });
+    }
+    Ok(speech)
 }
 
 fn speech_of(user: &UserId) -> String {

@@ -40,8 +40,9 @@ pub const RESERVATION_LIFETIME: Duration = Duration::from_hours(24);
 /// The longest that a download waits for its upload.
 pub const UPLOAD_WAIT: Duration = Duration::from_secs(60);
 
-/// An image once it is decoded, with its decoder's buffers. It holds a photograph of 50 megapixels.
-pub const DECODED_IMAGE_BYTES: u64 = 144 * MIB as u64;
+/// An image once it is decoded, with its decoder's buffers. It holds a progressive photograph of 25
+/// megapixels in 4:2:2, which takes seven bytes a pixel.
+pub const DECODED_IMAGE_BYTES: u64 = 168 * MIB as u64;
 
 /// An image's width, and its height.
 pub const IMAGE_SIDE: u32 = 32_768;

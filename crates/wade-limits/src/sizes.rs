@@ -36,7 +36,7 @@ pub const TRANSACTION: usize = 24 * MIB;
 /// The events that a server asks us to pass on as its delegate, and the peers that they are for.
 pub const DELEGATIONS: usize = 200 * EVENT;
 
-/// An answer with no events in it, such as a profile or a refusal.
+/// An answer with no events in it, such as a refusal.
 pub const SMALL_ANSWER: usize = 64 * KIB;
 
 /// An answer that may name every server in a large room, such as that for an alias.
@@ -67,3 +67,6 @@ pub const EDU: usize = EVENT;
 
 /// An answer from a provider of single sign-on: its metadata, its keys, or a person's claims.
 pub const PROVIDER_ANSWER: usize = 256 * KIB;
+
+/// A profile has up to 64 KiB as canonical JSON, and a peer may escape a byte of that as six.
+pub const PROFILE: usize = 6 * 64 * KIB;

@@ -40,6 +40,11 @@ impl Cache {
         Self { store, folder, capacity, makers: Arc::new(Turns::new(1)), used: Arc::default() }
     }
 
+    pub(crate) fn can_hold(&self, size: u64) -> bool {
+        size + FILE_OVERHEAD <= self.capacity
+    }
+
+    /// A file that is larger than the whole cache is given, and not kept.
     pub(crate) async fn get_or_add(
         &self,
         key: MediaKey,
@@ -55,6 +60,9 @@ impl Cache {
             return Ok(file);
         }
         let (cache, draft) = (self.clone(), make.await?);
+        if !self.can_hold(draft.size) {
+            return draft.open().await;
+        }
         // A task of its own, so that a caller who hangs up leaves no file without a row.
         let adding = spawn(async move {
             let _turn = turn;

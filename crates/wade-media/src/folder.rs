@@ -66,6 +66,14 @@ pub(crate) struct Draft {
     pub(crate) size: u64,
 }
 
+impl Draft {
+    /// Its space on the disk is freed when the file is closed.
+    pub(crate) async fn open(self) -> Result<MediaFile> {
+        let file = File::open(&self.path).await.map_err(disk_error)?;
+        Ok(MediaFile { file, size: self.size, labels: self.labels })
+    }
+}
+
 impl Folder {
     pub(crate) fn new(root: PathBuf, max_file_bytes: u64) -> Self {
         Self { root: root.into(), max_file_bytes, sweep: Arc::new(Once::new()) }

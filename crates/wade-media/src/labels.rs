@@ -55,7 +55,7 @@ impl Labels {
             name[name.ceil_char_boundary(name.len().saturating_sub(LABEL_BYTES))..].to_owned()
         });
         Self {
-            content_type: content_type.filter(is_fit).map(str::to_owned),
+            content_type: content_type.map(without_quoted_commas).filter(is_fit).map(str::to_owned),
             filename: filename.filter(|name| !name.trim_matches('.').is_empty()),
         }
     }
@@ -80,4 +80,10 @@ impl Labels {
         };
         ContentDisposition::new(kind).with_filename(self.filename.clone()).to_string()
     }
+}
+
+/// A type such as `video/webm; codecs="vp8,opus"` loses only its parameters.
+fn without_quoted_commas(kind: &str) -> &str {
+    let has_any = kind.split('"').skip(1).step_by(2).any(|quoted| quoted.contains(','));
+    kind.split_once(';').filter(|_| has_any).map_or(kind, |(essence, _)| essence)
 }

@@ -142,7 +142,7 @@ impl Previews {
     /// Puts `picture` in the media cache, and returns the properties that describe it.
     async fn keep(&self, picture: Picture, user: &OwnedUserId) -> Result<JsonObject> {
         let (media, size) = (&self.0.media.0, picture.bytes.len());
-        if media.folder.check_size(size as u64).is_err() {
+        if media.folder.check_size(size as u64).is_err() || !media.cache.can_hold(size as u64) {
             return Ok(JsonObject::new());
         }
         media.fetcher.fetched_bytes.spend(user, size)?;

@@ -2,8 +2,9 @@
 //! and rules, and what is kept in memory only saves doing so again.
 
 mod room;
+mod stay;
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, ops::Range, sync::Arc};
 
 use parking_lot::Mutex;
 use quick_cache::{Weighter, sync::Cache};
@@ -13,7 +14,7 @@ use wade_account_data::IgnoredUsers;
 use wade_graph::ServerAcl;
 use wade_rooms::{LogIndex, Mark, Result, View};
 use wade_store::{
-    Store,
+    Store, StreamPosition,
     change_index::{Cursor, Kind, Kinds},
 };
 
@@ -31,9 +32,6 @@ const USERS_BYTES: u64 = 256 << 20;
 /// How many events that a user has not been through are evaluated in one room. Of older ones only
 /// the mentions and keywords are, so that a user who returns to a busy room need not wait for it all.
 const MAX_EVENTS_PER_ROOM: u64 = 10_000;
-/// The same for all the rooms of one request. Once it is spent, each further room gets the minimum.
-const MAX_EVENTS_PER_REQUEST: u64 = 50_000;
-const MIN_EVENTS_PER_ROOM: u64 = 200;
 /// Mentions that have been read are still listed for this many rows before those.
 const READ_MENTIONS_SPAN: u64 = 100_000;
 
@@ -61,8 +59,6 @@ pub struct Notification {
 pub struct Recipient<'r> {
     timelines: &'r Timelines,
     user: &'r mut UserProgress,
-    /// How many more events may be evaluated.
-    budget: u64,
 }
 
 #[derive(Default)]
@@ -81,6 +77,38 @@ struct Preferences {
     stored_rules: Option<String>,
     rules: CompiledRules,
     ignored: IgnoredUsers,
+}
+
+/// What a user wanted for the events of a time that has ended.
+pub(crate) struct EarlierPreferences {
+    pub during: Range<StreamPosition>,
+    preferences: Preferences,
+}
+
+impl Preferences {
+    fn new(user_id: &UserId, rules: Option<&RawValue>, ignored: IgnoredUsers) -> Self {
+        Self {
+            user_id: user_id.to_owned(),
+            stored_rules: rules.map(|json| json.get().to_owned()),
+            rules: CompiledRules::new(&PushRulesContent::new(user_id, rules).global),
+            ignored,
+        }
+    }
+
+    fn invite(&self, room: &RoomId, invite: &RawValue) -> Result<Option<Vec<Action>>> {
+        let Self { rules, ignored, .. } = self;
+        let event =
+            ParsedEvent::new(invite).filter(|event| !ignored.hides_invites_from(&event.sender));
+        let Some(event) = event else { return Ok(None) };
+        let context = RoomContext { id: room, view: None, display_name: None };
+        Ok(rules.in_room(room).notifying(&event, &context)?.map(|rule| rule.actions.clone()))
+    }
+}
+
+impl EarlierPreferences {
+    pub(crate) fn wanted_invite(&self, room: &RoomId, invite: &RawValue) -> Result<bool> {
+        Ok(self.preferences.invite(room, invite)?.is_some())
+    }
 }
 
 impl Notifications {
@@ -104,8 +132,7 @@ impl Notifications {
         let (old_weight, shared) = users.get(user_id).unwrap_or_default();
         let mut user = shared.lock();
         user.refresh(store, user_id, servers)?;
-        let answer =
-            work(&mut Recipient { timelines, user: &mut user, budget: MAX_EVENTS_PER_REQUEST });
+        let answer = work(&mut Recipient { timelines, user: &mut user });
         let weight = (user.weight + 256 * user.receipts.len()).next_multiple_of(1024);
         if weight != old_weight {
             users.insert(user_id.to_owned(), (weight, shared.clone()));
@@ -151,12 +178,9 @@ impl UserProgress {
         let is_same =
             |old: &Preferences| old.stored_rules == stored_rules && old.ignored == ignored;
         if !self.preferences.as_ref().is_some_and(is_same) {
-            let rules =
-                CompiledRules::new(&PushRulesContent::new(user_id, stored.as_deref()).global);
             let own_bytes = stored_rules.as_ref().map_or(0, String::len);
             self.weight = DEFAULT_RULES_BYTES + 3 * own_bytes + ignored.weight();
-            self.preferences =
-                Some(Preferences { user_id: user_id.to_owned(), stored_rules, rules, ignored });
+            self.preferences = Some(Preferences::new(user_id, stored.as_deref(), ignored));
             self.rooms.clear();
         }
         Ok(())
@@ -200,9 +224,9 @@ impl Recipient<'_> {
     pub fn recent(&mut self, view: &View, mark: Mark) -> Result<Vec<Notification>> {
         self.advance(&[(view, mark)])?;
         let room = &self.user.rooms[view.id()];
-        let start = spend(&mut self.budget, room.joined_at, mark.log_end);
+        let start = first_evaluated(room.stay.joined_at, mark.log_end);
         let preferences = self.user.preferences();
-        let oldest = LogIndex(start.0.saturating_sub(READ_MENTIONS_SPAN)).max(room.joined_at);
+        let oldest = LogIndex(start.0.saturating_sub(READ_MENTIONS_SPAN)).max(room.stay.joined_at);
         let oldest = room.unread.oldest().map_or(oldest, |unread| unread.min(oldest));
         let rows = room.rows(preferences, view, oldest..start)?;
         room.list(self.timelines, preferences, view, rows, mark)
@@ -210,12 +234,35 @@ impl Recipient<'_> {
 
     /// The actions for an invite, if it notifies.
     pub fn invite(&self, room: &RoomId, invite: &RawValue) -> Result<Option<Vec<Action>>> {
-        let Preferences { rules, ignored, .. } = self.user.preferences();
-        let event =
-            ParsedEvent::new(invite).filter(|event| !ignored.hides_invites_from(&event.sender));
-        let Some(event) = event else { return Ok(None) };
-        let context = RoomContext { id: room, view: None, display_name: None };
-        Ok(rules.in_room(room).notifying(&event, &context)?.map(|rule| rule.actions.clone()))
+        self.user.preferences().invite(room, invite)
+    }
+
+    /// The preferences that were replaced after `since`.
+    pub(crate) fn earlier_preferences(
+        &self,
+        store: &Store,
+        since: StreamPosition,
+    ) -> Result<Vec<EarlierPreferences>> {
+        let Preferences { user_id, ignored, .. } = self.user.preferences();
+        let earlier = store.earlier_push_settings(user_id, since)?.into_iter().map(|it| {
+            let ignored = ignored.with_list(user_id, it.ignored.as_deref());
+            let preferences = Preferences::new(user_id, it.rules.as_deref(), ignored);
+            EarlierPreferences { during: it.during, preferences }
+        });
+        Ok(earlier.collect())
+    }
+
+    /// Whether a row that [`Self::unread`] gave would have notified under `earlier` too.
+    pub(crate) fn wanted_event(
+        &self,
+        earlier: &EarlierPreferences,
+        view: &View,
+        row: LogIndex,
+        mark: Mark,
+    ) -> Result<bool> {
+        let (room, rows) = (&self.user.rooms[view.id()], Rows { earlier: Vec::new(), start: row });
+        let one = Mark { log_end: row.next(), ..mark };
+        Ok(!room.list(self.timelines, &earlier.preferences, view, rows, one)?.is_empty())
     }
 
     /// Evaluates what the user has not been through in each room, up to its mark. The other methods
@@ -227,17 +274,11 @@ impl Recipient<'_> {
         let (preferences, none) = (self.user.preferences(), ReadUpTo::default());
         let read = |view: &View| self.user.receipts.get(view.id()).unwrap_or(&none);
 
-        let resumed =
-            store.map_in_parallel(rooms.iter().zip(known), |(&(view, mark), known)| {
-                RoomProgress::resume(known, view, &preferences.user_id, mark)
-                    .map(|it| (view, mark, it))
-            })?;
-        let budgeted = resumed.into_iter().map(|(view, mark, room)| {
-            let start = room.evaluated_until.max(read(view).everywhere);
-            (view, mark, room, start..spend(&mut self.budget, start, mark.log_end))
-        });
         let evaluated =
-            store.map_in_parallel(budgeted, |(view, mark, mut room, passed_over)| {
+            store.map_in_parallel(rooms.iter().zip(known), |(&(view, mark), known)| {
+                let mut room = RoomProgress::resume(known, view, &preferences.user_id, mark)?;
+                let start = room.evaluated_until.max(read(view).everywhere);
+                let passed_over = start..first_evaluated(start, mark.log_end);
                 room.evaluate(self.timelines, preferences, view, passed_over, mark)?;
                 room.unread.trim(read(view));
                 Ok::<_, wade_rooms::Error>((view.id().to_owned(), room))
@@ -248,12 +289,9 @@ impl Recipient<'_> {
     }
 }
 
-/// Where to begin, in order to cover as much of `start..end` as the budget allows.
-fn spend(budget: &mut u64, start: LogIndex, end: LogIndex) -> LogIndex {
-    let allowed = (*budget).clamp(MIN_EVENTS_PER_ROOM, MAX_EVENTS_PER_ROOM);
-    let rows = end.0.saturating_sub(start.0).min(allowed);
-    *budget = budget.saturating_sub(rows);
-    LogIndex(end.0 - rows)
+/// The row of `start..end` from which every event is evaluated.
+fn first_evaluated(start: LogIndex, end: LogIndex) -> LogIndex {
+    LogIndex(end.0 - end.0.saturating_sub(start.0).min(MAX_EVENTS_PER_ROOM))
 }
 
 #[derive(Clone)]

@@ -6,13 +6,12 @@ use quick_cache::{Weighter, sync::Cache};
 use ruma::{
     EventId, ID_MAX_BYTES, MilliSecondsSinceUnixEpoch, OwnedEventId, UserId, api::Direction,
 };
-use serde_json::Value;
 use wade_graph::{Event, Graph};
 use wade_index::mentions;
 use wade_rooms::{Display, LogEntry, LogIndex, Mark, Result, View};
 use wade_store::rooms::RoomNumber;
 
-use crate::evaluation::ParsedEvent;
+use crate::evaluation::{Content, ParsedEvent};
 
 /// Events are cached this many rows of the log at a time, so that a user pays few look-ups.
 const BLOCK_ROWS: u64 = 32;
@@ -111,10 +110,13 @@ impl Timelines {
 
 fn read(view: &View, rows: Range<LogIndex>) -> Result<Vec<Arc<TimelineEvent>>> {
     let entries = view.log(rows, Direction::Forward, Display::Late, BLOCK_ROWS as usize)?;
-    entries.iter().filter_map(|entry| parse(view, entry).transpose()).collect()
+    let speech = mentions::speech_among(view, entries.iter().map(|entry| &*entry.event))?;
+    let parsed =
+        entries.iter().map(|entry| parse(view, entry, speech.contains(&entry.event.index)));
+    parsed.filter_map(Result::transpose).collect()
 }
 
-fn parse(view: &View, entry: &LogEntry) -> Result<Option<Arc<TimelineEvent>>> {
+fn parse(view: &View, entry: &LogEntry, is_speech: bool) -> Result<Option<Arc<TimelineEvent>>> {
     let LogEntry { log_index, event, state, .. } = entry;
     let Some(mut parsed) = ParsedEvent::new(event.json()) else { return Ok(None) };
     let counts = state.full().map(|state| state.member_counts(view)).transpose()?;
@@ -126,7 +128,7 @@ fn parse(view: &View, entry: &LogEntry) -> Result<Option<Arc<TimelineEvent>>> {
         time: event.origin_server_ts(),
         thread: thread_of(view, &parsed.content, MAX_RELATION_HOPS)?,
         is_redacted: view.shown(event.clone())?.redacted_because.is_some(),
-        is_speech: mentions::is_speech(event),
+        is_speech,
         is_late: view
             .store()
             .log_row(view.number(), *log_index)?
@@ -138,15 +140,15 @@ fn parse(view: &View, entry: &LogEntry) -> Result<Option<Arc<TimelineEvent>>> {
     })))
 }
 
-fn thread_of(view: &View, content: &Value, hops: usize) -> Result<Option<OwnedEventId>> {
+fn thread_of(view: &View, content: &Content, hops: usize) -> Result<Option<OwnedEventId>> {
     let relation = &content["m.relates_to"];
     let parent = relation["event_id"].as_str().filter(|id| id.len() <= ID_MAX_BYTES);
     let Some(Ok(parent)) = parent.map(<&EventId>::try_from) else { return Ok(None) };
-    if relation["rel_type"] == "m.thread" {
+    if relation["rel_type"].as_str() == Some("m.thread") {
         return Ok(Some(parent.to_owned()));
     }
-    match view.find(parent)?.and_then(|parent| parent.content_as()) {
-        Some(content) if hops > 0 => thread_of(view, &content, hops - 1),
+    match view.find(parent)?.and_then(|parent| ParsedEvent::new(parent.json())) {
+        Some(parent) if hops > 0 => thread_of(view, &parent.content, hops - 1),
         _ => Ok(None),
     }
 }

@@ -8,8 +8,6 @@ use serde::Serialize;
 use wade_rooms::{LogIndex, Result, View};
 use wade_store::receipts::Receipt;
 
-/// Notifications in further threads are counted with the main timeline's.
-const MAX_THREADS: usize = 256;
 /// What does not highlight is counted up to this many in a thread, which bounds a set at 200 kB.
 const MAX_PLAIN: u64 = 100_000;
 
@@ -87,8 +85,6 @@ struct Sets {
 
 impl Unread {
     pub(crate) fn add(&mut self, thread: &Thread, event: LogIndex, highlights: bool) {
-        let thread =
-            if self.0.len() < MAX_THREADS || self.0.contains_key(thread) { thread } else { &None };
         let sets = self.0.entry(thread.clone()).or_default();
         let set = if highlights { &mut sets.highlights } else { &mut sets.plain };
         set.insert(event.0);
@@ -122,10 +118,9 @@ impl Unread {
         firsts.flatten().min().map(LogIndex)
     }
 
-    pub(crate) fn contains(&self, event: LogIndex) -> bool {
-        self.0
-            .values()
-            .any(|sets| sets.plain.contains(event.0) || sets.highlights.contains(event.0))
+    pub(crate) fn contains(&self, thread: &Thread, event: LogIndex) -> bool {
+        let sets = self.0.get(thread);
+        sets.is_some_and(|sets| sets.plain.contains(event.0) || sets.highlights.contains(event.0))
     }
 
     /// The newest `limit` highlights from `start` on, and as many of all notifications.

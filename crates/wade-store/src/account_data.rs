@@ -78,6 +78,9 @@ impl Batch {
         event_type: &str,
         content: &RawValue,
     ) {
+        if room.is_none() {
+            self.keep_push_settings(user, event_type);
+        }
         self.push_at_position(
             "INSERT INTO account_data VALUES (?1, ?2, ?3, ?4, ?6, ?5)
              ON CONFLICT (user_id, room_id, type) DO UPDATE SET

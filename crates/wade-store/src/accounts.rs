@@ -217,6 +217,7 @@ impl Batch {
             "DELETE FROM account_data WHERE user_id = ?1",
             "DELETE FROM backed_up_keys WHERE user_id = ?1",
             "DELETE FROM delayed_events WHERE user_id = ?1",
+            "DELETE FROM earlier_push_settings WHERE user_id = ?1",
             "DELETE FROM emails WHERE user_id = ?1",
             "DELETE FROM filters WHERE user_id = ?1",
             "DELETE FROM key_backups WHERE user_id = ?1",

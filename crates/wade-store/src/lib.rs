@@ -23,8 +23,9 @@ mod database;
 pub mod delayed_events;
 mod delivery;
 pub mod devices;
+pub mod earlier_push_settings;
 pub mod edus;
-mod emails;
+pub mod emails;
 pub mod encryption;
 mod error;
 mod external_ids;
@@ -59,6 +60,7 @@ mod stream_times;
 mod tables;
 #[cfg(test)]
 mod tests;
+pub mod unannounced_profiles;
 mod value;
 
 pub use self::{

@@ -18,17 +18,20 @@ pub struct PusherRecord {
     /// When it was last set, in seconds since the Unix epoch.
     pub time: u64,
     pub position: StreamPosition,
+    /// The highest number of unread rooms that the app's icon may be showing.
+    pub badge: u64,
 }
 
 impl Store {
     pub fn pushers(&self, user: &UserId) -> Result<Vec<PusherRecord>> {
-        let sql = "SELECT user_id, app_id, pushkey, json, time, position FROM pushers
+        let sql = "SELECT user_id, app_id, pushkey, json, time, position, badge FROM pushers
                    WHERE user_id = ?1 ORDER BY app_id, pushkey";
-        let record = |(user_id, app_id, pushkey, json, time, position)| PusherRecord {
+        let record = |(user_id, app_id, pushkey, json, time, position, badge)| PusherRecord {
             key: PusherKey { user_id, app_id, pushkey },
             json,
             time,
             position,
+            badge,
         };
         Ok(self.rows(sql, params![user])?.into_iter().map(record).collect())
     }
@@ -47,7 +50,7 @@ impl Batch {
     /// A new pusher starts at this batch's position, and one that exists keeps its own.
     pub fn set_pusher(&mut self, key: &PusherKey, device: &DeviceId, json: String, time: u64) {
         self.push_at_position(
-            "INSERT INTO pushers VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)
+            "INSERT INTO pushers VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, 0)
              ON CONFLICT (user_id, app_id, pushkey) DO UPDATE SET
                 device_id = excluded.device_id, json = excluded.json, time = excluded.time",
             params![&*key.user_id, &*key.app_id, &*key.pushkey, device, json, time],
@@ -66,6 +69,13 @@ impl Batch {
             "UPDATE pushers SET position = ?4
              WHERE user_id = ?1 AND app_id = ?2 AND pushkey = ?3 AND position < ?4",
             params![&*key.user_id, &*key.app_id, &*key.pushkey, position],
+        );
+    }
+
+    pub fn set_badge(&mut self, key: &PusherKey, badge: u64) {
+        self.push(
+            "UPDATE pushers SET badge = ?4 WHERE user_id = ?1 AND app_id = ?2 AND pushkey = ?3",
+            params![&*key.user_id, &*key.app_id, &*key.pushkey, badge],
         );
     }
 

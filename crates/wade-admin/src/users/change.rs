@@ -4,7 +4,7 @@ use ruma::{OwnedUserId, UserId};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use wade_accounts::{Accounts, Role, Sessions};
-use wade_client::{Closing, Memberships, Profiles};
+use wade_client::{Closing, Profiles};
 use wade_email::{Email, Emails};
 use wade_http::{Incoming, Json, MatrixError, Result};
 use wade_store::{Store, accounts::ProfileChange};
@@ -44,14 +44,7 @@ impl Changes {
 
 /// Creates the account if there is none.
 pub(crate) async fn put(
-    (store, accounts, sessions, profiles, memberships, closing): (
-        Store,
-        Accounts,
-        Sessions,
-        Profiles,
-        Memberships,
-        Closing,
-    ),
+    (store, accounts, sessions, profiles, closing): (Store, Accounts, Sessions, Profiles, Closing),
     admin: Admin,
     request: Incoming,
 ) -> Result<Json<Value>> {
@@ -78,7 +71,7 @@ pub(crate) async fn put(
     }
     let outcome: Result<()> = async {
         if let Some(emails) = emails {
-            let is_kept = |address: &str| emails.iter().any(|it| it.as_str() == address);
+            let is_kept = |address: &str| emails.iter().any(|it| it.is(address));
             Emails(store.clone()).change(&user, is_kept, &emails).await?;
         }
         if let Some(password) = changes.password {
@@ -89,7 +82,6 @@ pub(crate) async fn put(
         }
         for change in name.into_iter().chain(avatar) {
             profiles.change(&user, change).await?;
-            memberships.announce_profile(&user).await?;
         }
         if changes.deactivated == Some(true) {
             closing.by_an_admin(&user, false).await?;

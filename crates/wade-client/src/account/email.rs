@@ -17,16 +17,10 @@ use wade_email::{Email, Emails, Holder, Purpose, Validation, Validations};
 use wade_http::{Incoming, Json, MatrixError, Result};
 use wade_limits::Address;
 use wade_sso::Action;
+use wade_store::emails::folded;
 
 use super::{Entrance, Interactive, Reauthentication, interactive::challenge};
 use crate::session::Session;
-
-pub(crate) const REQUEST_TO_ADD_PATH: &str =
-    "/_matrix/client/v3/account/3pid/{medium}/requestToken";
-pub(crate) const REQUEST_TO_RESET_PATH: &str =
-    "/_matrix/client/v3/account/password/{medium}/requestToken";
-pub(crate) const REQUEST_TO_REGISTER_PATH: &str =
-    "/_matrix/client/v3/register/{medium}/requestToken";
 
 /// What follows from a link in an email. Cheap to clone.
 #[derive(Clone)]
@@ -139,10 +133,11 @@ pub(crate) async fn request_token(
     }
     let Body { client_secret, email, send_attempt } = request.json()?;
     let email = Email::parse(&email)?;
-    let purpose = if path.contains("/password/") {
-        links.purpose_of_reset(&email).await?
+    let (purpose, email) = if path.contains("/password/") {
+        let email = links.emails.as_confirmed(email).await?;
+        (links.purpose_of_reset(&email).await?, email)
     } else {
-        Purpose::Add(None)
+        (Purpose::Add(None), email)
     };
     let sid =
         validations.begin(email, purpose, Some((&client_secret, send_attempt)), asker).await?;
@@ -181,7 +176,7 @@ pub(crate) async fn delete(
     session: Session,
     request: delete::Request,
 ) -> Result<Json<Value>> {
-    let address = request.address.trim().to_lowercase();
-    links.emails.change(&session.user_id, |it| it != address, &[]).await?;
+    let address = folded(request.address.trim());
+    links.emails.change(&session.user_id, |it| folded(it) != address, &[]).await?;
     Ok(Json(json!({ "id_server_unbind_result": "no-support" })))
 }

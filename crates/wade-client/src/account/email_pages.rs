@@ -90,6 +90,7 @@ pub(crate) async fn forgotten(
             return Ok(Page::new(title, form));
         }
         let email = Email::parse(&request.form::<Form>()?.email)?;
+        let email = links.emails.as_confirmed(email).await?;
         let purpose = links.purpose_of_reset(&email).await?;
         validations.begin(email, purpose, None, asker).await?;
         Ok(Page::new(title, html! { p { "If an account has that address, a link is on its way there." } }))

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, time::Duration};
 
 use ruma::{
-    MilliSecondsSinceUnixEpoch, OwnedRoomId,
+    MilliSecondsSinceUnixEpoch, OwnedRoomId, UserId,
     api::{Direction, client::push::get_notifications::v3::Request},
     push::Action,
 };
@@ -72,8 +72,7 @@ pub(crate) async fn list(
     let user = session.user_id.clone();
     let poll = poller.poll(&user, None, Duration::ZERO);
     poll.now(None, move |_, snapshot| {
-        let mut found = notifications.of(&session.user_id, |it| recent(it, snapshot, is_wanted))?;
-        found.sort_unstable_by_key(|(order, ..)| Reverse(*order));
+        let found = newest(&notifications, &session.user_id, snapshot, is_wanted, limit + 1)?;
         let next_token = found.get(limit).map(|_| token(found[limit - 1].0));
         let listed = found.into_iter().take(limit).map(|(_, found)| match found {
             Found::InLog(room, it) => listed(room, &session, it),
@@ -85,14 +84,21 @@ pub(crate) async fn list(
     .await
 }
 
-fn recent<'s>(
-    recipient: &mut Recipient,
+/// The user's syncs get a turn after each room.
+fn newest<'s>(
+    notifications: &Notifications,
+    user: &UserId,
     snapshot: &'s Snapshot,
     is_wanted: impl Fn(&Order, bool) -> bool,
+    limit: usize,
 ) -> Result<Vec<(Order, Found<'s>)>> {
+    let keep_newest = |all: &mut Vec<(Order, Found)>| {
+        all.sort_unstable_by_key(|(order, _)| Reverse(*order));
+        all.truncate(limit);
+    };
     let mut all = Vec::new();
     for room in snapshot.rooms.by_id.values() {
-        let Some(listed) = invite(recipient, room)? else { continue };
+        let Some(listed) = notifications.of(user, |it| invite(it, room))? else { continue };
         let order = [listed.ts.get().into(), u64::MAX, room.record.position.0];
         let is_highlight = listed.actions.iter().any(Action::is_highlight);
         all.extend(is_wanted(&order, is_highlight).then_some((order, Found::Invite(listed))));
@@ -100,13 +106,15 @@ fn recent<'s>(
     for room in snapshot.rooms.by_id.values().filter_map(|room| room.joined()) {
         let view = room.view();
         let Some(mark) = view.mark(snapshot.now.position)? else { continue };
-        for found in recipient.recent(&view, mark)? {
+        for found in notifications.of(user, |it| it.recent(&view, mark))? {
             let order = [found.time.get().into(), view.number().0.into(), found.log_index.0];
             all.extend(
                 is_wanted(&order, found.is_highlight).then_some((order, Found::InLog(room, found))),
             );
         }
+        keep_newest(&mut all);
     }
+    keep_newest(&mut all);
     Ok(all)
 }
 

@@ -16,7 +16,7 @@ use super::{ClientEvent, Context, event::cited};
 use crate::session::Session;
 
 /// The scope of the transaction under which a delayed event is sent. Its ID is the `delay_id`.
-pub(crate) const DELAYED_SCOPE: &str = "delayed";
+pub(crate) const DELAYED_SCOPE: &str = wade_rooms::ClientTransaction::DELAYED_SCOPE;
 
 pub(crate) struct Viewer {
     pub view: View,

@@ -83,10 +83,9 @@ pub(crate) async fn create(
     if is_published {
         directory.publish(room.id(), &creator).await?;
     }
-    memberships.renew_introduction(room.id(), &creator, &introduction).await;
     successors.carry_over(&creator, room.id()).await;
     // One invite that fails keeps back no other. The room exists by now, so the error names it.
-    let mut outcome = Ok(());
+    let mut outcome = memberships.renew_introduction(room.id(), &creator, &introduction).await;
     for invite in invites_abroad {
         outcome = outcome.and(memberships.set(&room, invite).await.map(drop));
     }

@@ -15,7 +15,7 @@ use wade_rooms::{MembershipRecord, Room, Rooms, View};
 use wade_store::{Batch, Store, accounts::Profile};
 use wade_tasks::{joined, spawn};
 
-use super::{StateWait, not_in_room, texts};
+use super::{ProfileAnnouncer, StateWait, not_in_room, texts};
 use crate::lookups::{Enquirer, Lookups};
 
 /// An invite is sent without the invitee's profile if their server takes longer to give it.
@@ -31,6 +31,7 @@ pub struct Memberships {
     remote: Remote,
     lookups: Lookups,
     state_wait: StateWait,
+    announcer: ProfileAnnouncer,
 }
 
 impl Memberships {
@@ -40,8 +41,9 @@ impl Memberships {
         remote: Remote,
         lookups: Lookups,
         state_wait: StateWait,
+        announcer: ProfileAnnouncer,
     ) -> Self {
-        Self { store, rooms, remote, lookups, state_wait }
+        Self { store, rooms, remote, lookups, state_wait, announcer }
     }
 
     pub(super) async fn join(
@@ -56,8 +58,7 @@ impl Memberships {
         joined(spawn(async move {
             let introduction = this.introduction(&user, None).await?;
             this.enter(&id, &user, via, introduction.clone(), own_content).await?;
-            this.renew_introduction(&id, &user, &introduction).await;
-            Ok(())
+            this.renew_introduction(&id, &user, &introduction).await
         }))
         .await
     }
@@ -87,15 +88,14 @@ impl Memberships {
         id: &RoomId,
         user: &UserId,
         sent: &CanonicalJsonObject,
-    ) {
-        let renewed = async {
-            let has_changed = self.introduction(user, None).await? != *sent;
-            let Some(room) = self.rooms.get(id).filter(|_| has_changed) else { return Ok(()) };
-            self.announce_profile_in(&room, user).await
-        };
-        if let Err(error) = renewed.await {
-            tracing::warn!(room = %id, %user, "a profile was not announced: {error}");
+    ) -> Result<()> {
+        if self.introduction(user, None).await? != *sent {
+            let mut batch = Batch::default();
+            batch.add_unannounced_profile(user, id);
+            self.store.commit(batch).await?;
+            self.announcer.announce(user).await;
         }
+        Ok(())
     }
 
     async fn enter(
@@ -273,40 +273,14 @@ impl Memberships {
         if target != draft.sender {
             self.state_wait.member(room, &self.remote, target).await?;
         }
+        if target == draft.sender && draft.stated_membership() == Some(Membership::Join) {
+            let (user, send) = (draft.sender.clone(), self.state_wait.set_state(room, draft));
+            return self.announcer.overrule(&user, room.id(), send).await;
+        }
         if !is_invite || target.server_name() == draft.sender.server_name() {
             return self.state_wait.set_state(room, draft).await;
         }
         Ok(self.remote.invite(room, draft).await?)
-    }
-
-    /// Brings the user's member event in each of their rooms up to date with their profile.
-    pub async fn announce_profile(&self, user: &UserId) -> Result<()> {
-        for id in self.joined_rooms(user).await? {
-            let Some(room) = self.rooms.caught_up(&id).await else { continue };
-            // One room's rules must not keep the new name from the others.
-            if let Err(error) = self.announce_profile_in(&room, user).await {
-                tracing::warn!(room = %id, %user, "a profile was not announced: {error}");
-            }
-        }
-        Ok(())
-    }
-
-    async fn announce_profile_in(&self, room: &Room, user: &UserId) -> Result<()> {
-        let slot = Slot::member(user);
-        loop {
-            let old = room.read(move |view| view.status().state.known().event(view, slot)).await?;
-            let Some(old) = old.filter(|old| old.membership() == Some(Membership::Join)) else {
-                return Ok(());
-            };
-            let content = self.introduction(user, None).await?;
-            let draft = Draft::membership(user, user, Membership::Join, content);
-            // A plain send would undo a leave that came in between.
-            if old.content_as().as_ref() == Some(&draft.content)
-                || room.replace(old.index, draft).await?.is_some()
-            {
-                return Ok(());
-            }
-        }
     }
 
     pub async fn joined_rooms(&self, user: &UserId) -> Result<Vec<OwnedRoomId>> {
@@ -350,7 +324,7 @@ impl Memberships {
     }
 }
 
-fn member_content(profile: Profile, reason: Option<String>) -> CanonicalJsonObject {
+pub(super) fn member_content(profile: Profile, reason: Option<String>) -> CanonicalJsonObject {
     texts([
         ("displayname", profile.displayname),
         ("avatar_url", profile.avatar_url.map(String::from)),

@@ -15,6 +15,7 @@ mod memberships;
 pub(crate) mod mutual;
 mod notices;
 pub(crate) mod preview;
+mod profile_announcer;
 pub(crate) mod relations;
 mod scheduler;
 pub(crate) mod search;
@@ -34,8 +35,8 @@ use wade_limits::reading;
 use wade_rooms::{Room, Rooms, View};
 
 pub(crate) use self::{
-    aliases::Aliases, invites::Invites, scheduler::Scheduler, state_wait::StateWait,
-    successors::Successors, upgrades_elsewhere::UpgradesElsewhere,
+    aliases::Aliases, invites::Invites, profile_announcer::ProfileAnnouncer, scheduler::Scheduler,
+    state_wait::StateWait, successors::Successors, upgrades_elsewhere::UpgradesElsewhere,
 };
 pub use self::{memberships::Memberships, notices::Notices};
 use crate::{reading::Viewer, session::Session};

@@ -64,7 +64,8 @@ pub(crate) async fn upgrade(
         predecessor["event_id"] = json!(trial.prev_events().first());
     }
     let introduction = memberships.introduction(&user, None).await?;
-    let plan = old.read(move |view| upgrade.plan(view, state, predecessor, introduction)).await?;
+    let content = introduction.clone();
+    let plan = old.read(move |view| upgrade.plan(view, state, predecessor, content)).await?;
     let age = if successor.is_some() { Age::Old } else { Age::New };
     let new = if let Some(new) = successor {
         let create = new.read(|view| view.status().state.event(view, Kind::RoomCreate)).await?;
@@ -95,6 +96,7 @@ pub(crate) async fn upgrade(
     for closing in plan.closing {
         send_if_allowed(&old, closing).await?;
     }
+    memberships.renew_introduction(new.id(), &user, &introduction).await?;
     Ok(Response::new(new.id().to_owned()))
 }
 

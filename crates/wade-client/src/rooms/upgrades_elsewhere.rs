@@ -1,9 +1,9 @@
 //! Having our aliases and our directory follow a room that was upgraded on another server, or by hand.
 //!
 //! They move once the old room has its tombstone and one of our users is in the new room. Those can
-//! come in either order and by any way, so this looks at every room that changes.
+//! come in either order and by any way, so this looks at every room at the start, and then at each that changes.
 
-use std::{mem, time::Duration};
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use tokio::time;
 use wade_http::Result;
@@ -28,24 +28,28 @@ impl UpgradesElsewhere {
     pub(crate) async fn follow(self) {
         let changes = self.store.changes();
         let mut cursor = changes.head();
+        let mut due = self.rooms.all();
         loop {
-            changes.head_after(cursor).await;
+            let by_id = BTreeMap::from_iter(due.drain(..).map(|room| (room.id().to_owned(), room)));
+            for room in by_id.into_values() {
+                if let Err(error) = self.look_at(&room).await {
+                    tracing::debug!(room = %room.id(), "cannot follow an upgrade yet: {error}");
+                    due.push(room);
+                }
+            }
+            if due.is_empty() {
+                changes.head_after(cursor).await;
+            }
             time::sleep(PAUSE).await;
-            let changed = match changes.all_changed(mem::replace(&mut cursor, changes.head())) {
-                None => self.rooms.all(),
+            match changes.all_changed(mem::replace(&mut cursor, changes.head())) {
+                None => due = self.rooms.all(),
                 Some(changed) => {
-                    Vec::from_iter(changed.into_iter().filter_map(|change| match change {
+                    due.extend(changed.into_iter().filter_map(|change| match change {
                         (Subject::Room(id), kinds) if kinds.has(Kind::Events) => {
                             self.rooms.get(&id)
                         }
                         _ => None,
                     }))
-                }
-            };
-            for room in changed {
-                // The next event in either room brings another try.
-                if let Err(error) = self.look_at(&room).await {
-                    tracing::debug!(room = %room.id(), "cannot follow an upgrade: {error}");
                 }
             }
         }

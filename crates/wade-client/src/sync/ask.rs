@@ -38,6 +38,8 @@ pub(super) struct Ask {
     pub untold_after: Option<StreamPosition>,
     /// Whether a sliding sync wants the timeline to reach back over what it has been sent.
     pub expands_timeline: bool,
+    /// Whether a sliding sync that follows the room has not been sent its sticky events.
+    pub lacks_sticky_events: bool,
     pub filter: FilterDefinition,
     pub format: Format,
     /// Only sliding sync narrows the state in this way.
@@ -104,6 +106,7 @@ impl Ask {
             forgotten_at: None,
             untold_after: None,
             expands_timeline: false,
+            lacks_sticky_events: false,
             required_state: None,
             style,
             timeout,
@@ -136,6 +139,7 @@ impl Ask {
             forgotten_at: None,
             untold_after: None,
             expands_timeline: false,
+            lacks_sticky_events: false,
             style: Style::StateAfter,
             timeout: Duration::ZERO,
         }

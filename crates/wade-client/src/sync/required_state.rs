@@ -15,6 +15,9 @@ const ANY: &str = "*";
 pub(super) struct RequiredState {
     /// The state keys of each type, with `$ME` replaced. Either may be `*`.
     keys_by_type: BTreeMap<String, BTreeSet<String>>,
+    /// Set if any configuration has `["*", "*"]`. Beside that, an entry for a type narrows what is sent
+    /// of that type (MSC4186). These are the types that all such configurations narrow.
+    all_types_but: Option<BTreeSet<String>>,
     /// The slots that are named exactly.
     slots: BTreeSet<Slot>,
     /// Whether a slot that is not among them may still be wanted, and is not a member's.
@@ -24,14 +27,22 @@ pub(super) struct RequiredState {
 }
 
 impl RequiredState {
+    /// All that any of the `configurations` asks for.
     pub(super) fn new<'p>(
-        pairs: impl Iterator<Item = &'p (String, String)>,
+        configurations: impl Iterator<Item = &'p [(String, String)]>,
         user: &UserId,
     ) -> Self {
         let mut keys_by_type = BTreeMap::<String, BTreeSet<String>>::new();
-        for (event_type, key) in pairs {
-            let key = if key == "$ME" { user.as_str() } else { key };
-            keys_by_type.entry(event_type.clone()).or_default().insert(key.to_owned());
+        let mut all_types_but = None;
+        for pairs in configurations {
+            for (event_type, key) in pairs {
+                let key = if key == "$ME" { user.as_str() } else { key };
+                keys_by_type.entry(event_type.clone()).or_default().insert(key.to_owned());
+            }
+            if pairs.iter().any(|(event_type, key)| event_type == ANY && key == ANY) {
+                let own = BTreeSet::from_iter(pairs.iter().map(|(name, _)| name.clone()));
+                all_types_but = Some(all_types_but.map(|others| &own & &others).unwrap_or(own));
+            }
         }
         let (mut slots, mut has_wildcards) = (BTreeSet::new(), false);
         for (event_type, key) in
@@ -43,8 +54,8 @@ impl RequiredState {
             }
         }
         let mut hasher = DefaultHasher::new();
-        keys_by_type.hash(&mut hasher);
-        Self { keys_by_type, slots, has_wildcards, fingerprint: hasher.finish() }
+        (&keys_by_type, &all_types_but).hash(&mut hasher);
+        Self { keys_by_type, all_types_but, slots, has_wildcards, fingerprint: hasher.finish() }
     }
 
     pub(super) fn wants_all_members(&self) -> bool {
@@ -70,13 +81,12 @@ impl RequiredState {
         }
     }
 
-    /// Beside `["*", "*"]`, an entry for a type narrows what is sent of that type (MSC4186).
     fn wants_named(&self, event_type: &str, key: &str) -> bool {
         let lists =
             |event_type, key| self.keys_by_type.get(event_type).is_some_and(|it| it.contains(key));
         lists(event_type, key)
             || lists(event_type, ANY)
             || key != ANY && lists(ANY, key)
-            || lists(ANY, ANY) && !self.keys_by_type.contains_key(event_type)
+            || self.all_types_but.as_ref().is_some_and(|narrowed| !narrowed.contains(event_type))
     }
 }

@@ -150,7 +150,8 @@ impl<'a> Joined<'a> {
     /// `None` if there is nothing to say.
     pub(super) fn entry(self, extras: Extras, sent: &mut SentInRoom) -> Result<Option<RoomEntry>> {
         let Self { window: ref window @ Window { ask, at_since, end, .. }, is_return, now } = self;
-        if at_since == Some(end) && !ask.full_state && !ask.expands_timeline && extras.is_empty() {
+        let wants_more = ask.full_state || ask.expands_timeline || ask.lacks_sticky_events;
+        if at_since == Some(end) && !wants_more && extras.is_empty() {
             return Ok(None);
         }
         let timeline = Timeline::of(window)?;
@@ -292,7 +293,8 @@ impl Window<'_> {
     /// The sticky events that are new to the client, and that `timeline` lacks.
     fn sticky_beside(&self, timeline: &Timeline) -> Result<Vec<Arc<Event>>> {
         let mut events = Vec::new();
-        for entry in self.viewer.view.sticky_entries(self.start.followed(), self.end)? {
+        let since = self.start.followed().filter(|_| !self.ask.lacks_sticky_events);
+        for entry in self.viewer.view.sticky_entries(since, self.end)? {
             if !timeline.has(entry.event.index) && self.viewer.may_see(&entry)? {
                 events.push(entry.event);
             }

@@ -62,7 +62,7 @@ pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
         "email addresses",
         sql,
         |(user, address, added): (OwnedUserId, String, i64), batch| {
-            batch.add_email(&user, &address.to_lowercase(), added.unsigned_abs());
+            batch.import_email(&user, &address.to_lowercase(), added.unsigned_abs());
             Ok(())
         },
     )?;

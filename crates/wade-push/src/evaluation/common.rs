@@ -58,7 +58,7 @@ impl Common {
         }
         let mut all = match event.content.get("m.mentions") {
             None => Self::NO_MENTIONS,
-            Some(mentions) if mentions["user_ids"].get(0).is_some() => Self::MENTIONS_USERS,
+            Some(mentions) if !mentions["user_ids"].items().is_empty() => Self::MENTIONS_USERS,
             Some(_) => Self::default(),
         };
         for (bit, (_, condition)) in CONDITIONS.iter().enumerate() {

@@ -12,7 +12,7 @@ use wade_graph::{AuthEvents, Graph, Slot};
 use wade_http::split_property_path;
 use wade_rooms::{Result, View};
 
-use super::{Glob, ParsedEvent};
+use super::{Content, Glob, ParsedEvent};
 
 /// The power that `@room` takes unless the power levels say otherwise ("m.room.power_levels").
 const DEFAULT_NOTIFICATION_LEVEL: i64 = 50;
@@ -90,9 +90,9 @@ impl Condition {
             Self::BodyHas(glob) => body_has(glob),
             Self::BodyHasDisplayName => room.display_name.is_some_and(body_has),
             Self::Is(key, Value::String(text)) => key.text(event, room) == Some(text),
-            Self::Is(key, value) => key.value(event) == Some(value),
+            Self::Is(key, value) => key.value(event).and_then(Content::as_scalar) == Some(value),
             Self::Contains(key, value) => {
-                key.value(event).and_then(Value::as_array).is_some_and(|list| list.contains(value))
+                key.value(event).is_some_and(|list| list.items().contains(value))
             }
             Self::MemberCount(range) => event.member_count.is_some_and(|n| range.contains(&n)),
             Self::SenderMayNotify(key) => sender_may_notify(event, room, key)?,
@@ -124,9 +124,9 @@ impl Property {
         }
     }
 
-    fn value<'e>(&self, event: &'e ParsedEvent) -> Option<&'e Value> {
+    fn value<'e>(&self, event: &'e ParsedEvent) -> Option<&'e Content> {
         let Self::InContent(path) = self else { return None };
-        path.iter().try_fold(&event.content, |value, name| value.as_object()?.get(name))
+        path.iter().try_fold(&event.content, |value, name| value.get(name))
     }
 }
 

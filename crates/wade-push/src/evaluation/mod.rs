@@ -6,6 +6,7 @@
 mod body;
 mod common;
 mod condition;
+mod content;
 mod glob;
 mod parsed_event;
 #[cfg(test)]
@@ -21,7 +22,9 @@ use wade_index::words::Query;
 use wade_rooms::Result;
 
 use self::{common::Common, condition::Condition};
-pub(crate) use self::{condition::RoomContext, glob::Glob, parsed_event::ParsedEvent};
+pub(crate) use self::{
+    condition::RoomContext, content::Content, glob::Glob, parsed_event::ParsedEvent,
+};
 
 /// These are switched off by an event's `m.mentions`, even an empty one.
 const LEGACY_MENTION_RULES: [&str; 3] =

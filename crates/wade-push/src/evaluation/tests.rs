@@ -1,6 +1,9 @@
 use futures_util::FutureExt;
 use ruma::{push::PushConditionRoomCtx, room_id, serde::Raw, uint, user_id};
-use serde_json::{Value, json, value::to_raw_value};
+use serde_json::{
+    Value, json,
+    value::{RawValue, to_raw_value},
+};
 
 use super::{body::Body, *};
 use crate::PushRulesContent;
@@ -76,5 +79,26 @@ fn the_verdicts_are_those_of_ruma() {
                 (rule.map(|it| &it.actions[..]), expected.map(|it| it.actions()));
             assert_eq!(json!(ours), json!(expected), "{event}");
         }
+    }
+}
+
+#[test]
+fn a_mention_counts_beside_any_json_and_takes_little_memory() {
+    let (user, room) = (user_id!("@ada:a.test"), room_id!("!room:a.test"));
+    let rules = CompiledRules::new(&PushRulesContent::new(user, None).global);
+    let context = RoomContext { id: room, view: None, display_name: None };
+    for beside in [
+        json!(vec![json!({ "a": 0 }); 7000]).to_string(),
+        json!(vec![0; 30_000]).to_string(),
+        Value::from_iter((0..4000).map(|n| (n.to_string(), json!({ "a": 0 })))).to_string(),
+        "[".repeat(200) + &"]".repeat(200),
+    ] {
+        let event = format!(
+            r#"{{ "type": "m.room.message", "sender": "@bob:a.test",
+                 "content": {{ "a": {beside}, "m.mentions": {{ "user_ids": ["{user}"] }} }} }}"#
+        );
+        let parsed = ParsedEvent::new(&RawValue::from_string(event).unwrap()).unwrap();
+        assert!(rules.in_room(room).notifying(&parsed, &context).unwrap().unwrap().highlights);
+        assert!(parsed.weight() < 640 << 10, "{} bytes", parsed.weight());
     }
 }

@@ -3,29 +3,22 @@
 use std::ops::Range;
 
 use ruma::{UserId, events::TimelineEventType};
-use serde_json::Value;
-use wade_graph::{EventIndex, Graph, Membership, RoomState, Slot};
+use wade_graph::{EventIndex, RoomState, Slot};
 use wade_index::mentions;
 use wade_rooms::{Display, LogIndex, Mark, Result, View};
 use wade_store::StreamPosition;
 
-use super::{Notification, Preferences};
+use super::{Notification, Preferences, stay::Stay};
 use crate::{
-    evaluation::{Glob, RoomContext, RoomRules, Rule},
+    evaluation::{RoomContext, RoomRules, Rule},
     timeline::{Rows, TimelineEvent, Timelines},
     unread::Unread,
 };
 
-/// How many changes of a user's profile are followed back to find their join.
-const MAX_PROFILE_CHANGES: usize = 16;
-/// Searching for a name costs its length at each place in a message.
-const MAX_DISPLAY_NAME_BYTES: usize = 256;
-
 pub(super) struct RoomProgress {
     pub unread: Unread,
     pub evaluated_until: LogIndex,
-    /// Nothing from before the user's join notifies them.
-    pub joined_at: LogIndex,
+    pub stay: Stay,
     /// The newest late message that has notified them.
     pub last_late: LogIndex,
     /// The end of the rows that were passed over, if their mentions had not all been filed by then.
@@ -36,7 +29,6 @@ pub(super) struct RoomProgress {
     /// The state in which `member` was last looked up.
     state: RoomState,
     member: Option<EventIndex>,
-    display_name: Option<Glob>,
 }
 
 impl RoomProgress {
@@ -64,33 +56,22 @@ impl RoomProgress {
             return Ok(Self { state: mark.state, ..known });
         }
 
-        let event = member.map(|index| view.event(index)).transpose()?;
-        let content: Value = event.as_ref().and_then(|it| it.content_as()).unwrap_or_default();
-        let name = content["displayname"].as_str();
-        let name = name.filter(|name| (1..=MAX_DISPLAY_NAME_BYTES).contains(&name.len()));
-        let line = event.map(|it| view.member_line(it, MAX_PROFILE_CHANGES)).transpose()?;
-        let joins =
-            line.iter().flatten().take_while(|it| it.membership() == Some(Membership::Join));
-        let join = joins.last().map(|join| view.meta(join.index)).transpose()?;
-        let first_live = LogIndex::start_of(mark.log_end.participation());
-        let joined_at = join.and_then(|meta| meta.log_index).unwrap_or_default().max(first_live);
-
+        let stay = Stay::read(view, member, mark)?;
         let (unread, evaluated_until, last_late, unfiled_until) =
-            match known.filter(|it| it.joined_at == joined_at) {
+            match known.filter(|it| it.stay.joined_at == stay.joined_at) {
                 Some(it) => (it.unread, it.evaluated_until, it.last_late, it.unfiled_until),
-                None => (Unread::default(), joined_at, LogIndex::MIN, None),
+                None => (Unread::default(), stay.joined_at, LogIndex::MIN, None),
             };
         Ok(Self {
             unread,
             evaluated_until,
-            joined_at,
+            stay,
             last_late,
             unfiled_until,
             revision,
             position,
             state: mark.state,
             member,
-            display_name: name.map(Glob::literal),
         })
     }
 
@@ -137,7 +118,7 @@ impl RoomProgress {
         }
         if start < mark.log_end {
             let rows = self.rows(preferences, view, passed_over)?;
-            let evaluator = Evaluator::new(preferences, view, self.display_name.as_ref());
+            let evaluator = Evaluator::new(preferences, view, &self.stay);
             timelines.visit(view, rows, mark, |event| {
                 event.redacts.into_iter().for_each(|target| self.unread.remove(target));
                 // Whoever speaks has read what came before ("Receiving notifications").
@@ -163,14 +144,13 @@ impl RoomProgress {
         view: &View,
         passed_over: Range<LogIndex>,
     ) -> Result<Rows> {
-        let (name, start) =
-            (self.display_name.as_ref().and_then(Glob::as_literal), passed_over.end);
+        let start = passed_over.end;
         let earlier = match passed_over.is_empty() {
             true => Vec::new(),
             false => mentions::rows_for(
                 view,
                 user_id,
-                name,
+                self.stay.names(),
                 rules.in_room(view.id()).keywords(),
                 passed_over,
             )?,
@@ -187,7 +167,7 @@ impl RoomProgress {
         rows: Rows,
         mark: Mark,
     ) -> Result<Vec<Notification>> {
-        let evaluator = Evaluator::new(preferences, view, self.display_name.as_ref());
+        let evaluator = Evaluator::new(preferences, view, &self.stay);
         let mut found: Vec<Notification> = Vec::new();
         timelines.visit(view, rows, mark, |event| {
             event.redacts.into_iter().for_each(|target| found.retain(|it| it.log_index != target));
@@ -196,7 +176,7 @@ impl RoomProgress {
                 time: event.time,
                 actions: rule.actions.clone(),
                 is_highlight: rule.highlights,
-                is_read: !self.unread.contains(event.log_index),
+                is_read: !self.unread.contains(&event.thread, event.log_index),
             }));
             Ok(())
         })?;
@@ -204,7 +184,7 @@ impl RoomProgress {
     }
 
     pub(super) fn weight(&self) -> usize {
-        2 * size_of::<Self>() + self.unread.weight()
+        2 * size_of::<Self>() + self.unread.weight() + self.stay.weight()
     }
 }
 
@@ -213,13 +193,12 @@ struct Evaluator<'e> {
     preferences: &'e Preferences,
     view: &'e View,
     rules: RoomRules<'e>,
-    context: RoomContext<'e>,
+    stay: &'e Stay,
 }
 
 impl<'e> Evaluator<'e> {
-    fn new(preferences: &'e Preferences, view: &'e View, display_name: Option<&'e Glob>) -> Self {
-        let context = RoomContext { id: view.id(), view: Some(view), display_name };
-        Self { preferences, view, rules: preferences.rules.in_room(view.id()), context }
+    fn new(preferences: &'e Preferences, view: &'e View, stay: &'e Stay) -> Self {
+        Self { preferences, view, rules: preferences.rules.in_room(view.id()), stay }
     }
 
     fn notifying(&self, event: &TimelineEvent) -> Result<Option<&'e Rule>> {
@@ -228,7 +207,9 @@ impl<'e> Evaluator<'e> {
         if event.is_redacted || sender == user_id || ignored.contains(sender) {
             return Ok(None);
         }
-        match self.rules.notifying(&event.parsed, &self.context)? {
+        let display_name = self.stay.name_at(event.log_index);
+        let context = RoomContext { id: self.view.id(), view: Some(self.view), display_name };
+        match self.rules.notifying(&event.parsed, &context)? {
             Some(rule) if event.is_visible_to(self.view, user_id)? => Ok(Some(rule)),
             _ => Ok(None),
         }

@@ -94,7 +94,7 @@ impl Gateway {
             fields.insert("prio".into(), if push.is_urgent() { "high" } else { "low" }.into());
             if self.data.format != Some(PushFormat::EventIdOnly) {
                 device["tweaks"] = push.tweaks().into();
-                fields.extend(push.details.clone());
+                fields.extend(push.details());
             }
         }
         fields.insert("devices".into(), json!([device]));

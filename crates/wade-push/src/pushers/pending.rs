@@ -3,13 +3,17 @@
 use std::collections::BTreeSet;
 
 use ruma::{OwnedEventId, OwnedRoomId, UserId, api::Direction, push::Action};
+use serde::Deserialize;
 use serde_json::{Map, Value, value::RawValue};
 use wade_graph::{Membership, RoomState, Slot};
 use wade_poll::{Snapshot, Source, UserRoom};
 use wade_rooms::{Display, Result, View};
-use wade_store::{StreamPosition, change_index::Kind};
+use wade_store::{Store, StreamPosition, change_index::Kind};
 
-use crate::{evaluation::ParsedEvent, notifications::Recipient};
+use crate::{
+    evaluation::ParsedEvent,
+    notifications::{EarlierPreferences, Recipient},
+};
 
 /// After an outage or in a flood, a phone is told of this many of a room's newest notifications and
 /// this many of its newest highlights. More would only bury them.
@@ -19,13 +23,25 @@ pub(super) struct Push {
     pub room_id: OwnedRoomId,
     pub event_id: OwnedEventId,
     actions: Vec<Action>,
-    /// What a gateway gets unless the pusher asked for `event_id_only`.
-    pub details: Map<String, Value>,
+    /// All but the content, which may be far larger as a tree than it is in `event`.
+    details: Map<String, Value>,
+    event: Box<RawValue>,
     /// Some user could read it only later, so each gap notice that covers it finds it again.
     pub was_withheld: bool,
 }
 
 impl Push {
+    /// What a gateway gets unless the pusher asked for `event_id_only`.
+    pub(super) fn details(&self) -> Map<String, Value> {
+        #[derive(Deserialize)]
+        struct Event {
+            content: Value,
+        }
+        let (mut details, event) = (self.details.clone(), serde_json::from_str(self.event.get()));
+        details.extend(event.map(|Event { content }| ("content".to_owned(), content)));
+        details
+    }
+
     pub(super) fn tweaks(&self) -> Map<String, Value> {
         let tweak = |action: &Action| {
             let action = serde_json::to_value(action).ok()?;
@@ -48,11 +64,14 @@ pub(super) struct Pending {
     pub pushes: Vec<Push>,
     /// The rooms with a notification that is unread, or an invite.
     pub unread_rooms: BTreeSet<OwnedRoomId>,
+    /// Whether the user has changed their push rules, or whom they ignore.
+    pub has_new_preferences: bool,
 }
 
 impl Pending {
     /// `unread_rooms` are those at `since`, if they are known. This blocks.
     pub(super) fn find(
+        store: &Store,
         recipient: &mut Recipient,
         user: &UserId,
         snapshot: &Snapshot,
@@ -62,22 +81,37 @@ impl Pending {
         let Snapshot { rooms, changed, now, .. } = snapshot;
         let has_events = changed.rooms.iter().filter(|(_, kinds)| kinds.has(Kind::Events));
         let mut ids = BTreeSet::from_iter(has_events.map(|(id, _)| id));
+        // What was muted when it came is not pushed, however late the pusher comes to it.
+        let earlier = match changed.user.has(Kind::AccountData) {
+            true => recipient.earlier_preferences(store, since)?,
+            false => Vec::new(),
+        };
+        let has_new_preferences = !earlier.is_empty();
         match &unread_rooms {
-            Some(unread) if !changed.user.has(Kind::Memberships) => {
+            Some(unread) if !has_new_preferences && !changed.user.has(Kind::Memberships) => {
                 ids.extend(unread.iter().filter(|_| !changed.user.is_empty()));
             }
             _ => ids.extend(rooms.by_id.keys()),
         }
 
-        let mut pending =
-            Self { pushes: Vec::new(), unread_rooms: unread_rooms.clone().unwrap_or_default() };
+        let mut pending = Self {
+            pushes: Vec::new(),
+            unread_rooms: unread_rooms.clone().unwrap_or_default(),
+            has_new_preferences,
+        };
+        pending.unread_rooms.retain(|id| rooms.by_id.contains_key(id));
         for (id, room) in ids.into_iter().filter_map(|id| rooms.by_id.get_key_value(id)) {
             let is_unread = match (room.record.membership, &room.source) {
-                (Membership::Join, Source::Graph(room)) => {
-                    pending.add_events(recipient, user, &room.view(), since, now.position)?
-                }
+                (Membership::Join, Source::Graph(room)) => pending.add_events(
+                    recipient,
+                    &earlier,
+                    user,
+                    &room.view(),
+                    since,
+                    now.position,
+                )?,
                 (Membership::Invite, _) if !room.is_excess_invite => {
-                    pending.add_invite(recipient, user, room, since)?
+                    pending.add_invite(recipient, &earlier, user, room, since)?
                 }
                 _ => false,
             };
@@ -93,6 +127,7 @@ impl Pending {
     fn add_events(
         &mut self,
         recipient: &mut Recipient,
+        earlier: &[EarlierPreferences],
         user: &UserId,
         view: &View,
         since: StreamPosition,
@@ -106,8 +141,18 @@ impl Pending {
         // A gap notice covers the messages that had their rows before the user could read them.
         let noticed = if is_corrected { view.noticed_from(since)? } else { None };
         let first = reinstated.first().into_iter().chain(&noticed).fold(start, |a, &b| a.min(b));
-        for notification in recipient.unread(view, first, mark, MAX_PER_ROOM)? {
+        let row_at = |at| view.mark(at).map(|mark| mark.map(|it| it.log_end).unwrap_or_default());
+        let rows_of = |it: &EarlierPreferences| {
+            Ok(row_at(it.during.start.max(since))?..row_at(it.during.end.min(now))?)
+        };
+        let earlier_rows = earlier.iter().map(rows_of).collect::<Result<Vec<_>>>()?;
+        'unread: for notification in recipient.unread(view, first, mark, MAX_PER_ROOM)? {
             let row = notification.log_index;
+            for (then, rows) in earlier.iter().zip(&earlier_rows) {
+                if rows.contains(&row) && !recipient.wanted_event(then, view, row, mark)? {
+                    continue 'unread;
+                }
+            }
             for entry in view.log(row..row.next(), Direction::Forward, Display::Late, 1)? {
                 let was_withheld = view.was_withheld(entry.event.index)?;
                 if row < start && !reinstated.contains(&row) && !was_withheld {
@@ -120,6 +165,7 @@ impl Pending {
                     event_id: event.id().to_owned(),
                     actions: notification.actions.clone(),
                     details: details(user, event.json(), state),
+                    event: event.json().to_owned(),
                     was_withheld,
                 });
             }
@@ -131,6 +177,7 @@ impl Pending {
     fn add_invite(
         &mut self,
         recipient: &Recipient,
+        earlier: &[EarlierPreferences],
         user: &UserId,
         UserRoom { record, source, .. }: &UserRoom,
         since: StreamPosition,
@@ -154,13 +201,17 @@ impl Pending {
             }
         };
         let Some(actions) = recipient.invite(&record.room_id, &invite)? else { return Ok(false) };
-        if record.position > since {
+        let then = earlier.iter().find(|it| it.during.contains(&record.position));
+        if record.position > since
+            && then.map_or(Ok(true), |it| it.wanted_invite(&record.room_id, &invite))?
+        {
             let (room_id, event_id) = (record.room_id.clone(), event_id.clone());
             self.pushes.push(Push {
                 room_id,
                 event_id,
                 actions,
                 details: details(user, &invite, state),
+                event: invite,
                 was_withheld: false,
             });
         }
@@ -196,7 +247,6 @@ fn details(user: &UserId, event: &RawValue, state: Vec<ParsedEvent>) -> Map<Stri
         ("user_is_target", is_target.into()),
         ("type", event.event_type.into()),
         ("sender", event.sender.as_str().into()),
-        ("content", event.content),
     ];
     let present = fields.into_iter().filter(|(_, value)| !value.is_null());
     present.map(|(name, value)| (name.to_owned(), value)).collect()

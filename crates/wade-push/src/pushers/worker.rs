@@ -51,6 +51,9 @@ pub(super) struct Worker {
     saved_at: Instant,
     /// The rooms that were unread at `since`. `None` before the first look.
     unread_rooms: Option<BTreeSet<OwnedRoomId>>,
+    /// The highest number that the app's icon may be showing, and what the database has for that.
+    badge: u64,
+    saved_badge: u64,
     /// What the gateway has taken after `since`, before a failure.
     pushed: HashSet<OwnedEventId>,
     /// The last messages that it has taken and that [were withheld](Push::was_withheld).
@@ -75,7 +78,7 @@ impl Worker {
         poller: Poller,
         notifications: Notifications,
         gateway: Gateway,
-        PusherRecord { key, position, .. }: PusherRecord,
+        PusherRecord { key, position, badge, .. }: PusherRecord,
     ) -> Self {
         let (since, saved_at) = (Cursor { position, ..Cursor::default() }, Instant::now());
         let (unread_rooms, pushed) = (None, HashSet::new());
@@ -88,6 +91,8 @@ impl Worker {
             since,
             saved_at,
             unread_rooms,
+            badge,
+            saved_badge: badge,
             pushed,
             once_withheld: VecDeque::new(),
             refusals: 0,
@@ -119,7 +124,7 @@ impl Worker {
 
     /// Each attempt looks afresh, so that what has been read or redacted meanwhile is not pushed.
     async fn push_next(&mut self) -> Result<Outcome, Failure> {
-        let (Pending { mut pushes, unread_rooms }, now) = self.wait().await?;
+        let (Pending { mut pushes, unread_rooms, has_new_preferences }, now) = self.wait().await?;
         let user = self.key.user_id.clone();
         // A locked account is told nothing, and its pusher may be a thief's.
         if self.store.read(move |store| store.is_locked(&user)).await.map_err(MatrixError::from)? {
@@ -133,23 +138,27 @@ impl Worker {
         let is_pending = |id: &OwnedEventId| pushes.iter().any(|push| push.event_id == *id);
         self.pushed.retain(is_pending);
         self.strikes.retain(|id, _| is_pending(id));
-        let has_fewer =
-            self.unread_rooms.as_ref().is_some_and(|old| unread_rooms.len() < old.len());
-        let only_counts = (pushes.is_empty() && has_fewer).then_some(None);
+        // Even a call that fails may have reached the phone.
+        self.badge = self.badge.max(unread_rooms.len() as u64);
 
         let mut due = Vec::from_iter(
             pushes.iter().filter(|it| !self.pushed.contains(&it.event_id)).map(Some),
         );
         due.sort_by_key(|&push| self.strikes_of(push));
-        due.extend(only_counts);
-        if let Outcome::KeyRejected = self.notify_all(due, unread_rooms.len()).await? {
+        if due.is_empty() && (unread_rooms.len() as u64) < self.badge {
+            due.push(None);
+        }
+        let outcome = self.notify_all(due, unread_rooms.len()).await;
+        if let Ok(Outcome::KeyRejected) = outcome {
             self.commit(|batch, key| batch.remove_pusher(key)).await?;
             return Ok(Outcome::KeyRejected);
         }
-        if !pushes.is_empty() || self.saved_at.elapsed() > SAVE_EVERY {
-            self.commit(|batch, key| batch.advance_pusher(key, now.position)).await?;
-            self.saved_at = Instant::now();
+        let is_worth_saving =
+            !pushes.is_empty() || has_new_preferences || self.saved_at.elapsed() > SAVE_EVERY;
+        if self.badge != self.saved_badge || outcome.is_ok() && is_worth_saving {
+            self.save(if outcome.is_ok() { now } else { self.since }).await?;
         }
+        outcome?;
         for push in pushes.into_iter().filter(|push| push.was_withheld) {
             self.once_withheld.truncate(WITHHELD_REMEMBERED - 1);
             self.once_withheld.push_front(push.event_id);
@@ -230,6 +239,7 @@ impl Worker {
         }
         let outcome = self.gateway.notify(push, unread_rooms).await?;
         if let Outcome::Done = outcome {
+            self.badge = unread_rooms as u64;
             self.pushed.extend(push.map(|push| push.event_id.clone()));
         }
         Ok(outcome)
@@ -247,11 +257,22 @@ impl Worker {
         let (notifications, user) = (self.notifications.clone(), self.key.user_id.clone());
         let (since, unread_rooms) = (self.since.position, self.unread_rooms.clone());
         let poll = self.poller.poll(&self.key.user_id, None, Duration::from_hours(24));
-        poll.next(Some(self.since), move |_, snapshot| {
-            let find = |it: &mut Recipient| Pending::find(it, &user, snapshot, since, unread_rooms);
+        poll.next(Some(self.since), move |store, snapshot| {
+            let find =
+                |it: &mut Recipient| Pending::find(store, it, &user, snapshot, since, unread_rooms);
             Ok((notifications.of(&user, find)?, snapshot.cursor))
         })
         .await
+    }
+
+    async fn save(&mut self, done: Cursor) -> Result<(), MatrixError> {
+        let write = |batch: &mut Batch, key: &PusherKey| {
+            batch.advance_pusher(key, done.position);
+            batch.set_badge(key, self.badge);
+        };
+        self.commit(write).await?;
+        (self.saved_badge, self.saved_at) = (self.badge, Instant::now());
+        Ok(())
     }
 
     async fn commit(&self, write: impl FnOnce(&mut Batch, &PusherKey)) -> Result<(), MatrixError> {

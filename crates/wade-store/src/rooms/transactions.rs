@@ -20,6 +20,11 @@ pub struct ClientTransaction {
     pub id: OwnedTransactionId,
 }
 
+impl ClientTransaction {
+    /// The scope under which the server sends a delayed event.
+    pub const DELAYED_SCOPE: &str = "delayed";
+}
+
 impl Store {
     pub fn event_of_transaction(
         &self,

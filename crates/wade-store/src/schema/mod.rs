@@ -71,6 +71,9 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("content_changes.sql"),
     include_str!("logins.sql"),
     include_str!("delayed_devices.sql"),
+    include_str!("unannounced_profiles.sql"),
+    include_str!("push_history.sql"),
+    include_str!("mailboxes.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

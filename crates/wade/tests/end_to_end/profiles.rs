@@ -3,7 +3,7 @@
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 
-use crate::harness::{Answer, User, World, escape};
+use crate::harness::{Answer, PolicyServer, User, World, escape, eventually};
 
 async fn set(user: &User, name: &str, value: Value) -> Answer {
     user.put(&format!("/profile/{}/{name}", user.id), json!({ name: value })).await
@@ -68,4 +68,33 @@ async fn mutual_rooms_are_those_that_both_users_are_in() {
 
     assert_eq!(ada.get(&with(&bob)).await.ok(), json!({ "joined": [shared], "count": 1 }));
     ada.get(&with(&ada)).await.refused(400, "M_INVALID_PARAM");
+}
+
+async fn name_in(user: &User, room: &str) -> Value {
+    user.content(room, &format!("m.room.member/{}", user.id)).await.ok()["displayname"].take()
+}
+
+#[tokio::test]
+async fn a_new_name_waits_for_no_other_room_and_outlasts_a_crash() {
+    let world = World::new();
+    let (mut server, policy) = tokio::join!(world.wade(), PolicyServer::new(&world));
+    let ada = server.user("ada").await;
+    let slow = ada.create_room(json!({ "preset": "public_chat", "room_version": "12" })).await;
+    let others = join_all((0..20).map(|_| ada.create_public_room())).await;
+    policy.take_charge_of(&slow, &ada).await;
+    policy.set_silent(true);
+
+    set(&ada, "displayname", json!("Countess")).await.ok();
+    let is_renamed = async |room: &str| (name_in(&ada, room).await == "Countess").then_some(());
+    for room in &others {
+        eventually("the other rooms have the name", async || is_renamed(room).await).await;
+    }
+    assert_eq!(name_in(&ada, &slow).await, "ada");
+    let nickname = json!({ "membership": "join", "displayname": "A." });
+    ada.put(&format!("/rooms/{}/state/m.room.member/{}", others[0], ada.id), nickname).await.ok();
+    server.crash_and_restart().await;
+    policy.set_silent(false);
+
+    eventually("the slow room has the name", async || is_renamed(&slow).await).await;
+    assert_eq!(name_in(&ada, &others[0]).await, "A.");
 }

@@ -80,12 +80,6 @@ known_issues! { backlogs:
 known_issues! { everyday_use:
     a_deactivation_after_a_restore_leaves_every_room
         => "the command succeeded with",
-    a_name_changed_after_a_restore_reaches_the_room
-        => "which has caught up",
-    an_email_address_is_handled_as_the_standards_say
-        => "folded address does not log in",
-    an_email_can_be_asked_for_under_r0
-        => "M_UNRECOGNIZED for",
     a_bridge_can_count_its_one_time_keys
         => "expected a map at line",
     a_bridge_gets_a_kick_before_the_invite_that_follows_it
@@ -96,20 +90,10 @@ known_issues! { everyday_use:
         => "no transaction names Bob as",
     a_refused_item_keeps_back_no_event_of_an_outage
         => "s after it was back and had pinged",
-    a_list_does_not_narrow_the_state_that_a_subscription_asks_for
-        => "a subscription to all the state of a room of three has the members",
     a_long_nickname_does_not_stop_a_rooms_threads_on_postgresql
         => "thread and /relations",
-    a_long_profile_in_cyrillic_can_be_fetched
-        => "asking for the profile/displayname gave",
-    a_progressive_photograph_of_24_megapixels_gets_a_thumbnail
-        => "the thumbnail gave",
     a_search_of_many_rooms_reaches_the_older_matches
         => "the search ends with",
-    an_alias_follows_an_upgrade_despite_a_restart
-        => "a minute after the restart the alias and the directory still lead to the old room",
-    sliding_sync_gives_sticky_events_if_asked_later
-        => "no answer has the room",
     a_kicked_users_element_encrypts_for_the_right_members
         => "unable to decrypt",
     synapses_users_stop_encrypting_for_devices_that_were_logged_out
@@ -126,28 +110,12 @@ known_issues! { everyday_use:
         => "the command said",
     redacting_a_user_reaches_what_nobody_has_scrolled_to
         => "the command succeeded with",
-    a_badge_is_cleared_despite_a_gateways_hiccup
-        => "s after the gateway is back the phone",
-    a_mention_beside_a_few_kilobytes_of_json_counts
-        => "s notifications and highlights are",
-    a_restart_loses_no_mention_in_a_room_with_many_threads
-        => "a restart turned two rooms",
-    a_restart_pushes_nothing_that_was_said_while_a_room_was_muted
-        => "muted messages were pushed",
-    a_scheduled_message_marks_no_mention_as_read
-        => "Bob has read nothing",
-    changing_ones_name_often_drops_no_unread_mention
-        => "the unread mention counts as",
-    rooms_that_are_read_do_not_cut_another_rooms_count
-        => "unread messages count",
     a_failover_after_a_restore_is_no_second_restore
         => "after a clean failover",
     a_start_after_a_killed_restore_serves_no_empty_server
         => "registering her name gives",
     an_import_repeats_no_to_device_message_that_a_client_has_had
         => "Ada had had the messages",
-    one_large_file_does_not_take_the_cache_over_its_size
-        => "a cache of",
     a_banned_user_finds_no_later_message_by_search
         => "Bob reads a message from after his ban by",
     a_knocker_cannot_read_the_new_topic_of_a_closed_room
@@ -271,6 +239,7 @@ fixed! { partitions:
 }
 
 fixed! { operating:
+    one_large_file_does_not_take_the_cache_over_its_size,
     a_key_that_is_rotated_right_after_an_import_is_retired,
     a_message_from_just_before_a_stop_expires_on_time,
     a_redacted_message_that_was_scheduled_leaves_the_disk,
@@ -279,6 +248,13 @@ fixed! { operating:
 }
 
 fixed! { notifications:
+    a_badge_is_cleared_despite_a_gateways_hiccup,
+    a_mention_beside_a_few_kilobytes_of_json_counts,
+    a_restart_loses_no_mention_in_a_room_with_many_threads,
+    a_restart_pushes_nothing_that_was_said_while_a_room_was_muted,
+    a_scheduled_message_marks_no_mention_as_read,
+    changing_ones_name_often_drops_no_unread_mention,
+    rooms_that_are_read_do_not_cut_another_rooms_count,
     a_deeply_nested_push_rule_erases_no_other,
     the_oldest_of_a_thousand_thread_receipts_is_kept,
 }
@@ -307,6 +283,11 @@ fixed! { encryption:
 }
 
 fixed! { clients:
+    a_list_does_not_narrow_the_state_that_a_subscription_asks_for,
+    a_long_profile_in_cyrillic_can_be_fetched,
+    a_progressive_photograph_of_24_megapixels_gets_a_thumbnail,
+    an_alias_follows_an_upgrade_despite_a_restart,
+    sliding_sync_gives_sticky_events_if_asked_later,
     a_new_login_under_an_old_device_id_loses_no_message,
     delayed_events_go_out_in_order_after_a_restart,
 }
@@ -317,6 +298,10 @@ fixed! { bridges:
 }
 
 fixed! { accounts:
+    a_name_changed_after_a_restore_reaches_the_room,
+    a_reset_goes_to_the_spelling_that_was_confirmed,
+    an_email_address_is_handled_as_the_standards_say,
+    an_email_can_be_asked_for_under_r0,
     a_locked_user_cannot_refresh_their_tokens,
     a_locked_users_pusher_is_sent_nothing,
     a_logged_out_thief_cannot_act_through_a_delayed_event,

@@ -138,6 +138,8 @@ pub(super) struct SentRoom {
     /// The fingerprint of its `required_state`.
     pub required_state: u64,
     pub timeline_limit: u64,
+    /// Whether the extension for them was on.
+    pub has_sticky_events: bool,
 }
 
 type Key = (OwnedUserId, OwnedDeviceId, Option<String>);

@@ -7,7 +7,7 @@ use std::{
 
 use ruma::{OwnedRoomId, RoomId, UserId, serde::Raw};
 use serde::{Deserialize, de::IgnoredAny};
-use serde_json::value::RawValue;
+use serde_json::{Value, value::RawValue};
 use wade_account_data::parse_or_default;
 use wade_graph::{Membership, Slot};
 use wade_poll::{Source, UserRoom, UserRooms};
@@ -100,8 +100,10 @@ impl<'f> RoomFacts<'f> {
     pub(super) fn is_direct(&self, id: &RoomId) -> Result<bool> {
         let direct = get_or_read(&self.direct, || {
             let content = self.store.account_data(self.user, None, "m.direct")?;
-            let by_user: BTreeMap<String, Vec<String>> = parse_or_default(content.as_deref());
-            Ok(by_user.into_values().flatten().collect())
+            // One entry that a client has spoilt says nothing of the others.
+            let by_user: BTreeMap<String, Value> = parse_or_default(content.as_deref());
+            let rooms = by_user.values().filter_map(Value::as_array).flatten();
+            Ok(rooms.filter_map(Value::as_str).map(String::from).collect())
         });
         Ok(direct?.contains(id.as_str()))
     }

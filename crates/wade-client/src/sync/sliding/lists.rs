@@ -100,10 +100,10 @@ impl Wanted {
     fn of(body: &Body, lists: u32, subscription: Option<&RoomConfig>, context: &Context) -> Self {
         let lists = body.lists.values().enumerate().filter(|(index, _)| lists & 1 << index != 0);
         let configs = Vec::from_iter(lists.map(|(_, list)| &list.config).chain(subscription));
-        let pairs = configs.iter().flat_map(|config| &config.required_state);
+        let states = configs.iter().map(|config| &*config.required_state);
         Self {
             timeline_limit: configs.iter().map(|config| config.timeline_limit).max().unwrap_or(0),
-            state: RequiredState::new(pairs, &context.request.session.user_id).into(),
+            state: RequiredState::new(states, &context.request.session.user_id).into(),
         }
     }
 }

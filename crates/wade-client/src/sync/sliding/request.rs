@@ -151,11 +151,11 @@ impl Request {
     /// Equal for requests that ask for the same things.
     pub(super) fn fingerprint(&self) -> u64 {
         let Body { lists, room_subscriptions, extensions, .. } = &self.body;
-        let Extensions { to_device, e2ee, account_data, receipts, typing, sticky_events: _ } =
+        let Extensions { to_device, e2ee, account_data, receipts, typing, sticky_events } =
             extensions;
         let mut hasher = DefaultHasher::new();
         (lists, room_subscriptions, to_device.enabled).hash(&mut hasher);
-        [e2ee, account_data, receipts, typing].hash(&mut hasher);
+        [e2ee, account_data, receipts, typing, sticky_events].hash(&mut hasher);
         hasher.finish()
     }
 }

@@ -192,10 +192,17 @@ fn record(
         let has_stopped = selected.get(&**id).is_none_or(is_held_back);
         changes.extend(has_stopped.then(|| (id.clone(), Some(SentRoom { until, ..*sent }))));
     }
+    let has_sticky_events = context.request.body.extensions.sticky_events.is_enabled();
     for (&id, room) in selected {
         let (required_state, timeline_limit) =
             (room.wanted.state.fingerprint, room.wanted.timeline_limit);
-        let sent = SentRoom { until: None, owed_after: None, required_state, timeline_limit };
+        let sent = SentRoom {
+            until: None,
+            owed_after: None,
+            required_state,
+            timeline_limit,
+            has_sticky_events,
+        };
         if is_held_back(room) {
             // All that is told of such a room is the end of an earlier stay, so it comes afresh.
             changes.extend(told.contains(id).then(|| (id.to_owned(), None)));
@@ -251,12 +258,16 @@ impl<'v> Visit<'v> {
         let owed_after = sent.and_then(|sent| sent.owed_after);
         let has_changed = owed_after.or(since).is_none_or(|since| record.position > since)
             || context.snapshot.changed.in_room(id).has(Kind::Events);
-        (has_changed || wants_other_state || wants_more_events || has_new_counts).then(|| {
+        let lacks_sticky_events = sent.is_some_and(|it| !it.has_sticky_events)
+            && context.request.body.extensions.sticky_events.is_enabled();
+        let wants_more = wants_other_state || wants_more_events || lacks_sticky_events;
+        (has_changed || wants_more || has_new_counts).then(|| {
             let since = since.map(|position| Cursor { position, ..Cursor::default() });
             let session = context.request.session.clone();
             let mut ask = Ask::sliding(session, since, wanted.timeline_limit, wanted.state.clone());
             (ask.full_state, ask.unsent.memberships_after) = (wants_other_state, owed_after);
             (ask.forgotten_at, ask.expands_timeline) = (connection.forgotten_at, wants_more_events);
+            ask.lacks_sticky_events = lacks_sticky_events;
             let may_be_behind = sent.is_none() && since.is_some();
             let sent = connection.members.in_room(id);
             Self { selected, ask, has_new_counts, may_be_behind, sent }

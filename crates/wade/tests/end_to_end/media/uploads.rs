@@ -43,6 +43,8 @@ async fn a_browser_is_never_invited_to_run_a_file() {
         ("a b.html", "text/html", "attachment; filename=\"a b.html\""),
         ("../../x\r\n.svg", "image/svg+xml", "attachment; filename=x.svg"),
         ("..", "image/png;, text/html", "attachment"),
+        ("..", "a/b, text/html; c=\",\"", "attachment"),
+        ("a.webm", "video/webm; codecs=\"vp8,opus\"", "inline; filename=a.webm"),
     ] {
         let answer = download(&ada, &upload(&ada, name, kind, b"<script>").await).await;
         let header = |name: &str| answer.headers()[name].to_str().unwrap();

@@ -177,3 +177,32 @@ async fn keywords_and_any_number_of_mentions_outlast_ten_thousand_later_messages
         scene.server.crash_and_restart().await;
     }
 }
+
+#[tokio::test]
+async fn a_receipt_for_the_main_timeline_reads_none_of_many_threads() {
+    let scene @ Scene { room, ada, bob, .. } = &Scene::new().await;
+    for _ in 0..300 {
+        let thread = json!({ "rel_type": "m.thread", "event_id": ada.say(room, "A topic").await });
+        scene.send(json!({ "body": "Bob?", "m.relates_to": thread })).await;
+    }
+    let last = ada.say(room, "That is all").await;
+    bob.reads(room, "m.read", &last, json!({ "thread_id": "main" })).await.ok();
+    assert_eq!(unread(bob, room).await, [300, 300]);
+}
+
+#[tokio::test]
+async fn a_message_is_searched_for_the_name_that_its_reader_had_then() {
+    let mut scene = Scene::new().await;
+    let Scene { room, ada, bob, .. } = &scene;
+    for name in ["Robert", &"я".repeat(200), "Weirkeeper"] {
+        ada.say(room, "We need a weirkeeper").await;
+        bob.put(&format!("/profile/{}/displayname", bob.id), json!({ "displayname": name }))
+            .await
+            .ok();
+        ada.say(room, &format!("Hello, {name}")).await;
+    }
+    for _ in 0..2 {
+        assert_eq!(unread(&scene.bob, &scene.room).await, [6, 3]);
+        scene.server.crash_and_restart().await;
+    }
+}

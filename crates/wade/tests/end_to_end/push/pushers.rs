@@ -165,6 +165,53 @@ async fn nothing_is_lost_to_an_outage_and_a_crash_and_nothing_redacted_is_pushed
 }
 
 #[tokio::test]
+async fn what_was_muted_or_ignored_during_an_outage_is_not_pushed_after_it() {
+    let (mut scene, mut gateway) = (Scene::new().await, Gateway::start().await);
+    let Scene { server, room, ada, bob } = &scene;
+    let dan = server.user("dan").await;
+    let elsewhere = dan.create_public_room().await;
+    bob.join(&elsewhere, server.name()).await;
+    set_pusher(bob, "key", json!({ "url": gateway.url })).await.ok();
+    gateway.is_down.store(true, Ordering::SeqCst);
+    let first = dan.say(&elsewhere, "Wanted").await;
+    assert!(!gateway.call().await.1);
+    let rule = format!("/pushrules/global/room/{room}");
+    bob.put(&rule, json!({ "actions": [] })).await.ok();
+    ada.say(room, "Muted").await;
+    bob.delete(&rule).await.ok();
+    let list = format!("/user/{}/account_data/m.ignored_user_list", bob.id);
+    bob.put(&list, json!({ "ignored_users": { &ada.id: {} } })).await.ok();
+    ada.say(room, "Ignored").await;
+    ada.create_room(json!({ "invite": [bob.id] })).await;
+    bob.put(&list, json!({ "ignored_users": {} })).await.ok();
+    let second = ada.say(room, "Wanted too").await;
+    scene.server.crash_and_restart().await;
+    gateway.is_down.store(false, Ordering::SeqCst);
+
+    // Pushes are in order only within a room.
+    let taken = json!([gateway.taken().await["event_id"], gateway.taken().await["event_id"]]);
+    assert!(taken == json!([first, second]) || taken == json!([second, first]), "{taken}");
+    let last = scene.mention().await;
+    assert_eq!(gateway.taken().await["event_id"], last);
+}
+
+#[tokio::test]
+async fn a_badge_is_cleared_despite_an_outage_and_a_crash() {
+    let (mut scene, mut gateway) = (Scene::new().await, Gateway::start().await);
+    set_pusher(&scene.bob, "key", json!({ "url": gateway.url })).await.ok();
+    let mention = scene.mention().await;
+    assert_eq!(gateway.taken().await["counts"]["unread"], 1);
+
+    gateway.is_down.store(true, Ordering::SeqCst);
+    scene.bob.reads(&scene.room, "m.read", &mention, json!({})).await.ok();
+    assert!(!gateway.call().await.1);
+    scene.server.crash_and_restart().await;
+    gateway.is_down.store(false, Ordering::SeqCst);
+
+    assert_eq!(gateway.taken().await["counts"]["unread"], 0);
+}
+
+#[tokio::test]
 async fn a_notification_that_the_gateway_always_fails_on_holds_up_no_other() {
     let (scene, mut gateway) = (Scene::new().await, Gateway::start().await);
     let Scene { room, ada, bob, .. } = &scene;

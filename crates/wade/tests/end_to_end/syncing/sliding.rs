@@ -341,3 +341,53 @@ async fn a_new_connection_lists_a_room_that_its_user_was_kicked_from_and_none_th
     bob.post(&format!("/rooms/{kicked}/forget"), json!({})).await.ok();
     assert_eq!(rooms(&Slider::new(&bob, 10).now().await), [""; 0]);
 }
+
+#[tokio::test]
+async fn only_its_own_entries_narrow_a_wildcard() {
+    let server = World::new().wade().await;
+    let (ada, bob) = tokio::join!(server.user("ada"), server.user("bob"));
+    let room = ada.create_public_room().await;
+    bob.join(&room, server.name()).await;
+    let (all, me) = (["*", "*"], ["m.room.member", "$ME"]);
+    for (listed, subscribed, has_bob) in [
+        (json!([me]), json!([all]), true),
+        (json!([all]), json!([all, me]), true),
+        (json!([me]), json!([all, me]), false),
+    ] {
+        let mut slider = Slider::new(&ada, 1);
+        slider.body["lists"]["all"]["required_state"] = listed;
+        slider.body["room_subscriptions"] = json!({ &room: { "required_state": subscribed } });
+        let keys = texts(&slider.now().await["rooms"][&room]["required_state"], "/state_key");
+        assert_eq!(keys.contains(&bob.id), has_bob, "{}", slider.body);
+    }
+}
+
+#[tokio::test]
+async fn sticky_events_of_a_quiet_room_come_once_when_their_extension_is_turned_on() {
+    const EXTENSION: &str = "org.matrix.msc4354.sticky_events";
+    let server = World::new().wade().await;
+    let ada = server.user("ada").await;
+    let room = ada.create_public_room().await;
+    let path =
+        format!("/rooms/{room}/send/m.rtc.member/1?org.matrix.msc4354.sticky_duration_ms=3600000");
+    let sticky = ada.put(&path, json!({})).await.ok()["event_id"].take();
+    ada.say(&room, "Do join").await;
+    let mut slider = Slider::new(&ada, 1);
+    slider.body["lists"]["all"]["timeline_limit"] = json!(1);
+    slider.now().await;
+
+    slider.body["extensions"] = json!({ EXTENSION: { "enabled": true } });
+    let answer = slider.wait().await;
+    assert_eq!(answer["extensions"][EXTENSION]["rooms"][&room]["events"][0]["event_id"], sticky);
+    assert_eq!(slider.now().await["extensions"].get(EXTENSION), None);
+}
+
+#[tokio::test]
+async fn a_malformed_entry_of_direct_chats_spoils_no_other() {
+    let server = World::new().wade().await;
+    let ada = server.user("ada").await;
+    let room = ada.create_public_room().await;
+    let direct = json!({ "@bob:example.org": [null, room], "@cy:example.org": null });
+    ada.put(&format!("/user/{}/account_data/m.direct", ada.id), direct).await.ok();
+    assert_eq!(Slider::new(&ada, 1).now().await["rooms"][&room]["is_dm"], true);
+}
