@@ -36,7 +36,12 @@ impl IgnoredUsers {
         let event_type = GlobalAccountDataEventType::IgnoredUserList.to_string();
         let list = store.account_data(user, None, &event_type)?;
         let users = listed(user, list.as_deref());
-        Ok(Self { users, blocks_invites: blocks_invites(store, user)?, sender_of_notices: sender_of_notices(user), servers })
+        Ok(Self {
+            users,
+            blocks_invites: blocks_invites(store, user)?,
+            sender_of_notices: sender_of_notices(user),
+            servers,
+        })
     }
 
     /// As it would be with `list` for the content of the user's `m.ignored_user_list`.

@@ -94,8 +94,9 @@ impl KeyRing {
         notaries: Vec<OwnedServerName>,
         extension_mode: ExtensionMode,
     ) -> wade_store::Result<Self> {
+        let signed_until = store.read(Store::latest_date).await?;
         let ring = Ring::load(store).await?;
-        ring.update(&identity.server_name, |held| held.adopt(&identity, Timestamp::now()));
+        ring.update(&identity.server_name, |held| held.adopt(&identity, signed_until));
         Ok(Self(Arc::new(Shared {
             queries: Queries::new(transport.clone()),
             identity,

@@ -2,6 +2,8 @@
 //!
 //! Each note has the system's date and a *counted* time, which never jumps. Both are in milliseconds.
 
+use ruma::{MilliSecondsSinceUnixEpoch, UInt};
+
 use crate::{Batch, Result, Store, StreamPosition, value::params};
 
 /// What lets the count go on after a restart.
@@ -34,6 +36,14 @@ impl Store {
     pub fn date_at(&self, position: StreamPosition, counted: u64) -> Result<u64> {
         let sql = "SELECT time - counted + ?2 FROM stream_times WHERE position = ?1";
         Ok(self.value(sql, params![position, counted])?.unwrap_or(0))
+    }
+
+    /// The present date, or the latest that was noted if the clock has gone back since.
+    pub fn latest_date(&self) -> Result<MilliSecondsSinceUnixEpoch> {
+        let noted: Option<u64> =
+            self.value("SELECT MAX(time) FROM stream_times", params![])?.flatten();
+        let noted = MilliSecondsSinceUnixEpoch(UInt::new_saturating(noted.unwrap_or(0)));
+        Ok(noted.max(MilliSecondsSinceUnixEpoch::now()))
     }
 
     /// The count begins at an earlier build's last note, and no later than the present `date`.

@@ -211,10 +211,10 @@ impl HeldKeys {
     }
 
     /// Makes these our own keys: `identity`'s is in use for good, and any earlier one is retired.
-    pub(super) fn adopt(&mut self, identity: &Identity, now: Timestamp) {
+    pub(super) fn adopt(&mut self, identity: &Identity, signed_until: Timestamp) {
         self.entries.retain(|(provenance, _)| *provenance == Provenance::Owner);
         for (_, key) in &mut self.entries {
-            key.validity = Validity::Retired { at: key.validity.end().min(now) };
+            key.validity = Validity::Retired { at: key.validity.end().min(signed_until) };
         }
         let validity = Validity::InUse { until: Timestamp(UInt::MAX) };
         let (id, key) = (identity.key_id(), identity.verify_key());
