@@ -22,7 +22,7 @@ async def story(world):
     await learns(alice, room, carol, "ban")
 
     async def has_ended():
-        return await section(carol, room) is None
+        return await section(carol, room) == "leave"
 
     expect(await until(has_ended, 60, 1), "a minute after the inviter's server had the ban, Carol's sync still has the invite")
 

@@ -28,7 +28,7 @@ async def story(world):
         await learns(alice, room, bob, "leave")
     await asyncio.sleep(20)
     shown = [await section(bob, room) for room in rooms]
-    expect(not any(shown), f"20 s after Bob declined four invites, and the rooms took that, his sync has them under {shown}")
+    expect("invite" not in shown, f"20 s after Bob declined four invites, and the rooms took that, his sync has them under {shown}")
 
 
 run(story)
