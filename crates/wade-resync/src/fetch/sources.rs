@@ -1,5 +1,7 @@
 //! Whom to ask about a room, once the obvious server has not helped.
 
+use std::collections::BTreeSet;
+
 use ruma::{OwnedServerName, ServerName};
 use wade_rooms::Status;
 
@@ -16,6 +18,8 @@ pub struct Sources {
     witnesses: Vec<OwnedServerName>,
     /// The witnesses whose last request failed. Members do not wait for them.
     failing: Vec<OwnedServerName>,
+    /// Whether the witnesses are asked strictly by rank, an event's origin among them.
+    pub(super) goes_by_rank: bool,
     /// Taken to be members, whatever the room's list says.
     presumed: Vec<OwnedServerName>,
     /// The servers that have gone, as last listed. They are asked for single events and nothing else.
@@ -39,6 +43,7 @@ impl Sources {
             via: via.clone(),
             witnesses: Vec::new(),
             failing: Vec::new(),
+            goes_by_rank: false,
             presumed,
             former: Vec::new(),
         };
@@ -77,6 +82,16 @@ impl Sources {
 
     pub(super) fn witnesses_in_reach(&self) -> impl Iterator<Item = &OwnedServerName> {
         self.witnesses.iter().filter(|witness| !self.failing.contains(witness))
+    }
+
+    /// Takes the witnesses that outrank `server` to be in reach again, unless they are `silent`.
+    pub(super) fn forget_failures_above(
+        &mut self,
+        server: &ServerName,
+        silent: &BTreeSet<OwnedServerName>,
+    ) {
+        let above = self.witnesses.iter().take_while(|witness| *witness != server);
+        self.failing.retain(|it| silent.contains(it) || above.clone().all(|other| other != it));
     }
 
     pub(super) fn is_witness(&self, server: &OwnedServerName) -> bool {

@@ -8,6 +8,10 @@
 //!
 //! Events whose keys are lost can be had only with the state at the join, and only from a witness.
 //! Until then any other state that has many of them is unusable. So the join and its parents go first.
+//!
+//! Under full state, the room takes a state from before our join as it is only from the resident and from the
+//! most powerful moderator. Any other's costs several resolutions, and may be refused though it is true. So once
+//! many are needed, or one has been unusable, all searches ask the witnesses by rank until the last has ended.
 
 pub(super) mod roll_call;
 pub(super) mod search;
@@ -22,7 +26,7 @@ use wade_rooms::Resync;
 
 use self::{
     roll_call::{Choice, RollCall},
-    search::Search,
+    search::{FIRST_TIMEOUT, Search},
 };
 use super::{agenda::Agenda, sources::Sources};
 
@@ -48,6 +52,8 @@ pub(super) const LONGEST_PAUSE_DURING_A_RESYNC: Duration = Duration::from_secs(5
 /// How many plain servers' lists are fetched at once. A Wade server is asked about all events in
 /// one request.
 pub(super) const AT_ONCE: usize = 3;
+/// With this many searches under full state, the witnesses are asked by rank.
+const CROWD: usize = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Lane {
@@ -125,6 +131,9 @@ pub(super) struct StateSearches {
     roll_calls: [RollCall; 2],
     /// When a request to a Wade server last came to nothing.
     last_wade_failure: Option<Instant>,
+    /// The witnesses that have lately run out of time, and when the last did.
+    silent_witnesses: BTreeSet<OwnedServerName>,
+    last_witness_timeout: Option<Instant>,
     /// Until then, or until the first state, a lane asks only about the join and its parents.
     others_wait_until: [Option<Instant>; 2],
     /// By lane: whether the join and its parents go before other events that are due.
@@ -146,6 +155,8 @@ impl StateSearches {
             in_flight: Default::default(),
             roll_calls: Default::default(),
             last_wade_failure: None,
+            silent_witnesses: BTreeSet::new(),
+            last_witness_timeout: None,
             others_wait_until: [None; 2],
             is_joins_turn: [false; 2],
             resync: None,
@@ -190,6 +201,8 @@ impl StateSearches {
             }
             Input::Woke => {}
         }
+        sources.goes_by_rank &= !self.searches.is_empty();
+        sources.goes_by_rank |= self.resync.is_none() && self.searches.len() >= CROWD;
         // The first state's events are needed whichever event it was asked for.
         if !self.awaits_first_state {
             let is_closed = |event: &OwnedEventId| !self.searches.contains_key(event);
@@ -378,6 +391,25 @@ impl StateSearches {
         self.agendas[lane as usize].set(event, now + pause);
     }
 
+    /// `server` has given an unusable state for `event`.
+    fn turn_all_to_witnesses(
+        &mut self,
+        now: Instant,
+        event: &EventId,
+        server: &OwnedServerName,
+        sources: &mut Sources,
+    ) {
+        sources.goes_by_rank = true;
+        if let Some(search) = self.searches.get_mut(event).filter(|_| !sources.is_witness(server)) {
+            search.recall_witnesses();
+        }
+        // Silent witnesses must leave the others some time.
+        if self.last_witness_timeout.is_some_and(|last| now >= last + FIRST_TIMEOUT) {
+            self.silent_witnesses.clear();
+        }
+        sources.forget_failures_above(server, &self.silent_witnesses);
+    }
+
     fn end(
         &mut self,
         now: Instant,
@@ -402,6 +434,12 @@ impl StateSearches {
             }
             Outcome::Unusable | Outcome::TimedOut | Outcome::Failed => sources.failed(&server),
             Outcome::GaveParents | Outcome::Denied | Outcome::DeniedThoughAllowed => {}
+        }
+        if outcome == Outcome::TimedOut && sources.is_witness(&server) {
+            self.silent_witnesses.insert(server.clone());
+            self.last_witness_timeout = Some(now);
+        } else if outcome == Outcome::Unusable && self.resync.is_none() {
+            self.turn_all_to_witnesses(now, &event, &server, sources);
         }
         if lane == Lane::Wade && outcome != Outcome::GaveParents {
             self.last_wade_failure = Some(now);

@@ -210,6 +210,7 @@ fixed! { backdating:
     a_backdated_event_does_not_delay_full_state,
     a_banned_user_adds_no_name_to_history,
     a_user_who_is_banned_after_our_join_adds_nothing_to_history,
+    old_parents_cost_about_one_list_each,
 }
 
 fixed! { redacted_copies:

@@ -39,6 +39,8 @@ pub(super) struct Search {
     is_allowed: bool,
     /// The witnesses that have had their turn ahead of the members.
     witnesses_asked: Vec<OwnedServerName>,
+    /// Whether those have been given a second turn.
+    has_recalled_witnesses: bool,
 }
 
 #[derive(Default)]
@@ -69,6 +71,7 @@ impl Search {
             deniers,
             is_allowed,
             witnesses_asked,
+            has_recalled_witnesses: false,
         }
     }
 
@@ -77,7 +80,8 @@ impl Search {
         &self,
         sources: &'a Sources,
     ) -> impl Iterator<Item = &'a OwnedServerName> {
-        let may_ask = |it: &OwnedServerName| *it != self.origin || sources.is_via(it);
+        let may_ask =
+            |it: &OwnedServerName| *it != self.origin || sources.is_via(it) || sources.goes_by_rank;
         sources
             .witnesses_in_reach()
             .filter(move |it| may_ask(it) && !self.witnesses_asked.contains(it))
@@ -90,8 +94,9 @@ impl Search {
         in_lane: impl Fn(&ServerName) -> bool,
         sources: &Sources,
     ) -> Option<OwnedServerName> {
-        let goes_last =
-            |it: &&OwnedServerName| **it == self.origin && !self.may_ask_origin(lane, sources);
+        let goes_last = |it: &&OwnedServerName| {
+            **it == self.origin && !sources.goes_by_rank && !self.may_ask_origin(lane, sources)
+        };
         let witness =
             self.witnesses_to_come(sources).filter(|it| in_lane(it)).min_by_key(goes_last)?.clone();
         self.attempts[lane as usize].tried.push(witness.clone());
@@ -101,6 +106,13 @@ impl Search {
     pub(super) fn has_asked_witness(&mut self, witness: &OwnedServerName) {
         if !self.witnesses_asked.contains(witness) {
             self.witnesses_asked.push(witness.clone());
+        }
+    }
+
+    /// Gives the witnesses a second turn, but no third, or a liar could keep the other members from theirs.
+    pub(super) fn recall_witnesses(&mut self) {
+        if !std::mem::replace(&mut self.has_recalled_witnesses, true) {
+            self.witnesses_asked.clear();
         }
     }
 

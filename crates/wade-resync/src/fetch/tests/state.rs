@@ -1,6 +1,7 @@
 //! Whom a room asks for the states that it lacks, and in which order.
 
 mod boundary_events;
+mod old_parents;
 mod silent_servers;
 mod turns;
 mod unusable_states;
