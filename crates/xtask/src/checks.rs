@@ -45,9 +45,13 @@ pub(crate) fn test() -> Result<()> {
     small.push(cargo("test --locked --workspace --doc"));
     let on_postgres = || postgres::tests().map(|command| vec![command]);
     let on_sqlite = || suites.commands(|name| name == END_TO_END);
+    let mut seeds_and_stories = suites.commands(|name| name == SEEDS)?;
+    let mut stories = known_issues::tests()?;
+    stories.env("RUST_TEST_THREADS", cores()?.len().min(MANY_CORES).to_string());
+    seeds_and_stories.push(stories);
     let first_round = side_by_side::run(vec![
         Stage { name: "unit-tests", share: 5, commands: small },
-        Stage { name: "simulator", share: 10, commands: suites.commands(|name| name == SEEDS)? },
+        Stage { name: "seeds-and-stories", share: 10, commands: seeds_and_stories },
         with_servers("sqlite", 7, on_sqlite()?, NO_ATTACKS)?,
         with_servers("postgres", 10, on_postgres()?, NO_ATTACKS)?,
     ]);
@@ -57,7 +61,7 @@ pub(crate) fn test() -> Result<()> {
         with_servers("sqlite-attacks", 3, on_sqlite()?, OTHER_ATTACKS)?,
         with_servers("postgres-floods", 3, on_postgres()?, FLOODS)?,
         with_servers("postgres-attacks", 3, on_postgres()?, OTHER_ATTACKS)?,
-        with_servers("interop", 4, vec![interop::tests()?, known_issues::tests()?], &[])?,
+        with_servers("interop", 4, vec![interop::tests()?], &[])?,
     ]);
     first_round.and(second_round)?;
     run(&mut lab::scenario("smoke")?)
