@@ -45,6 +45,17 @@ impl LinkedAccounts {
         provider: &ProviderSettings,
         person: &Person,
     ) -> Result<OwnedUserId> {
+        self.active_account(provider, person).await.inspect_err(|refusal| {
+            let (subject, why) = (&person.subject, refusal.message());
+            tracing::info!(provider = provider.id, subject, why, "a login failed");
+        })
+    }
+
+    async fn active_account(
+        &self,
+        provider: &ProviderSettings,
+        person: &Person,
+    ) -> Result<OwnedUserId> {
         let linking = self.linking.lock().await;
         let user = if let Some(user) = self.find(provider, person).await? {
             user

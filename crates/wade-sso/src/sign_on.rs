@@ -149,14 +149,17 @@ impl SingleSignOn {
         cookie: &str,
         callback: Callback,
     ) -> Result<Finished> {
-        let stale =
-            || MatrixError::forbidden("This login has expired, or was not begun in this browser");
+        let refusal = |why: &'static str| {
+            tracing::info!(provider = provider_id, why, "a login failed");
+            MatrixError::forbidden(why)
+        };
+        let stale = || refusal("This login has expired, or was not begun in this browser");
         let is_answered = |attempt: &Attempt| {
             attempt.provider == provider_id
                 && Some(&attempt.secrets.state) == callback.state.as_ref()
         };
         let attempt = self.0.attempts.verify(cookie).filter(is_answered).ok_or_else(stale)?;
-        let code = callback.code.ok_or_else(|| MatrixError::forbidden("The login was declined"))?;
+        let code = callback.code.ok_or_else(|| refusal("The login was declined"))?;
 
         let (provider, state) = (self.find(provider_id)?, attempt.secrets.state.clone());
         let Login { person, is_fresh } =
@@ -184,7 +187,7 @@ impl SingleSignOn {
                 .issue_token(self.0.accounts.log_in(&provider.settings, &person).await?, client)),
             Purpose::Confirm(session) => {
                 if self.0.accounts.find(&provider.settings, &person).await? != Some(session.user) {
-                    return Err(MatrixError::forbidden("You have logged in as somebody else"));
+                    return Err(refusal("You have logged in as somebody else"));
                 }
                 self.0.confirmed_sessions.insert(session.id, ());
                 Ok(Finished::Confirmed)

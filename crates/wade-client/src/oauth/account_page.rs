@@ -106,6 +106,7 @@ pub(crate) async fn page(
             } else if let Some(password) = form.new_password {
                 passwords.require()?;
                 sessions.commit(user, accounts.password_change(user, password).await?).await?;
+                visits.end(visit);
                 return Ok(Page::new(
                     "Your password is changed",
                     html! { p { "Your devices are still logged in." } },

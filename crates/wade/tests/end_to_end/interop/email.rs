@@ -143,7 +143,9 @@ async fn the_servers_own_pages_add_an_address_and_reset_a_password_without_any_c
 
     post(&format!("{base}/email/forgotten"), &[("email", ADDRESS)]).await;
     let link = scene.link().await;
-    post(&link, &[("new_password", "new")]).await;
+    for _ in 0..2 {
+        assert!(post(&link, &[("new_password", "new")]).await.text().contains("Confirmed"));
+    }
 
     post(&link, &[("new_password", "newer")]).await.refused(403, "used");
     log_in(&scene.server, "ada", "new").await.ok();

@@ -180,3 +180,16 @@ async fn a_message_that_is_soft_failed_here_is_redacted_for_the_servers_that_sho
         assert_eq!(last_word(&wade(&home, &format!("users redact {}", peer.user())).await), count);
     }
 }
+
+#[tokio::test]
+async fn an_address_that_an_admin_has_set_logs_in_by_the_older_form_too() {
+    let server = World::new().wade().await;
+    let ada = super::admin(&server, "ada").await;
+    let address = json!({ "medium": "email", "address": "ada@mail.test" });
+    let change = json!({ "threepids": [address], "password": "hush" });
+    ada.put(&format!("{USERS}/{}", ada.id), change).await.ok();
+    let login = json!({
+        "type": "m.login.password", "medium": "email", "address": "ada@mail.test", "password": "hush",
+    });
+    assert_eq!(server.client().post("/login", login).await.text("user_id"), ada.id);
+}

@@ -71,6 +71,7 @@ async fn a_deactivated_user_gets_neither_a_session_nor_a_new_account() {
 
     setup.redeem(&earlier).await.refused(403, "M_USER_DEACTIVATED");
     setup.sign_on(CLIENT, json!({})).await.refused(403, "deactivated");
+    setup.server.logs("a login failed").await;
 }
 
 #[tokio::test]
