@@ -125,12 +125,16 @@ impl Request {
         let to_device =
             Token::parse(Some(text), store).ok().flatten().and_then(|token| token.cursor().ok());
         let until = to_device.map(|it| it.position).filter(|&it| it <= store.position());
+        let to_device_since = match text.parse() {
+            // Synapse's token is a bare number.
+            Ok(number) => Some(Received { imported_until: Some(number), ..Received::default() }),
+            Err(_) => until.map(|it| Received { unsent_from: unsent.to_device_from, ..it.into() }),
+        };
         let timeout = params.timeout.filter(|_| pos.is_some()).unwrap_or(0);
         Ok(Self {
             session,
             pos,
-            to_device_since: until
-                .map(|until| Received { until, unsent_from: unsent.to_device_from }),
+            to_device_since,
             timeout: Duration::from_millis(timeout).min(MAX_TIMEOUT),
             presence: params.set_presence,
             body,
@@ -151,11 +155,11 @@ impl Request {
     /// Equal for requests that ask for the same things.
     pub(super) fn fingerprint(&self) -> u64 {
         let Body { lists, room_subscriptions, extensions, .. } = &self.body;
-        let Extensions { to_device, e2ee, account_data, receipts, typing, sticky_events: _ } =
+        let Extensions { to_device, e2ee, account_data, receipts, typing, sticky_events } =
             extensions;
         let mut hasher = DefaultHasher::new();
         (lists, room_subscriptions, to_device.enabled).hash(&mut hasher);
-        [e2ee, account_data, receipts, typing].hash(&mut hasher);
+        [e2ee, account_data, receipts, typing, sticky_events].hash(&mut hasher);
         hasher.finish()
     }
 }
