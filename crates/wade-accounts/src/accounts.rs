@@ -57,6 +57,7 @@ impl Accounts {
     }
 
     /// The accounts that are made from now on, in whichever way, but for those that a bridge makes.
+    /// While anybody listens, each is also among [`Store::new_users`] until the listener removes it.
     pub fn newcomers(&self) -> broadcast::Receiver<OwnedUserId> {
         self.newcomers.subscribe()
     }
@@ -161,7 +162,10 @@ impl Accounts {
         self.commit_new_account(batch, user_id, Role::User).await
     }
 
-    async fn commit_newcomer(&self, batch: Batch, user: &UserId, role: Role) -> Result<()> {
+    async fn commit_newcomer(&self, mut batch: Batch, user: &UserId, role: Role) -> Result<()> {
+        if self.newcomers.receiver_count() > 0 {
+            batch.add_new_user(user);
+        }
         self.commit_new_account(batch, user, role).await?;
         self.newcomers.send(user.to_owned()).ok();
         Ok(())

@@ -169,6 +169,15 @@ impl Job {
         } else if !may_have_more().await? {
             return Ok(true);
         }
+        let (user, admin) = (self.user.clone(), self.admin.clone());
+        if room.read(move |view| redactors(view, &user, admin)).await?.is_empty() {
+            let why = "its older history was not searched, since nobody here may redact in it";
+            return room
+                .read(history::is_whole)
+                .await?
+                .then_some(true)
+                .ok_or_else(|| MatrixError::forbidden(why));
+        }
         let is_whole = history::fetch(remote, room).await?;
         Ok(self.redact_in(room, found, progress).await?.all.len() >= self.limit || is_whole)
     }

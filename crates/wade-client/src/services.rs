@@ -175,13 +175,16 @@ impl Services {
         );
         let first_rooms = FirstRooms {
             chosen: settings.first_rooms.clone(),
+            store: store.clone(),
             aliases: aliases.clone(),
             memberships: memberships.clone(),
         };
-        wade_tasks::spawn_worker(
-            "joining first rooms",
-            first_rooms.join_each(accounts.newcomers()),
-        );
+        if !settings.first_rooms.is_empty() {
+            wade_tasks::spawn_worker(
+                "joining first rooms",
+                first_rooms.join_each(accounts.newcomers()),
+            );
+        }
         let closing = Closing {
             accounts: accounts.clone(),
             memberships: memberships.clone(),

@@ -76,6 +76,11 @@ impl Store {
         self.value(sql, params![user])
     }
 
+    /// Those who have yet to be joined to their first rooms.
+    pub fn new_users(&self) -> Result<Vec<OwnedUserId>> {
+        self.values("SELECT user_id FROM new_users", params![])
+    }
+
     pub fn is_locked(&self, user: &UserId) -> Result<bool> {
         let sql = "SELECT is_locked FROM accounts WHERE user_id = ?1";
         Ok(self.value(sql, params![user])? == Some(true))
@@ -203,6 +208,14 @@ impl Batch {
     /// The batch ends in a conflict if the token is spent already.
     pub fn spend_admin_token(&mut self, token: TokenHash) {
         self.push("INSERT INTO spent_admin_tokens VALUES (?1)", params![&token.0[..]]);
+    }
+
+    pub fn add_new_user(&mut self, user: &UserId) {
+        self.push("INSERT INTO new_users VALUES (?1)", params![user]);
+    }
+
+    pub fn remove_new_user(&mut self, user: &UserId) {
+        self.push("DELETE FROM new_users WHERE user_id = ?1", params![user]);
     }
 
     pub fn set_password_hash(&mut self, user: &UserId, hash: String) {

@@ -116,6 +116,10 @@ impl Page {
         Self { is_the_last: true, ..self }
     }
 
+    pub(super) fn has_field_with(&self, value: &str) -> bool {
+        self.html.contains(&format!(r#"value="{value}""#))
+    }
+
     pub(super) fn with_cookie(self, cookie: String) -> Self {
         Self { cookie: Some(cookie), ..self }
     }

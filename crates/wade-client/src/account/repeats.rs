@@ -4,6 +4,8 @@
 use std::{sync::Arc, time::Duration};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
+use maud::html;
+use serde::Deserialize;
 use sha2::{Digest, Sha256};
 use wade_accounts::Expiring;
 use wade_http::{Incoming, Result};
@@ -27,13 +29,18 @@ impl Default for Repeats {
 }
 
 impl Repeats {
-    /// As [`Page::or_refusal`], unless the same form has had a [last page](Page::ending_the_visit).
+    /// As [`Page::or_refusal`], unless the same form has had a [last page](Page::ending_the_visit),
+    /// or one that carries its ticket on.
     pub(crate) async fn answer(
         &self,
         request: &Incoming,
         page: impl Future<Output = Result<Page>>,
     ) -> Result<Page> {
-        let request = request.http();
+        #[derive(Deserialize)]
+        struct Ticketed {
+            ticket: String,
+        }
+        let (ticketed, request) = (request.form::<Ticketed>().ok(), request.http());
         if request.method().is_safe() {
             return Page::or_refusal(page).await;
         }
@@ -47,6 +54,10 @@ impl Repeats {
         let page = Page::or_refusal(page).await?;
         if page.is_the_last {
             self.answers.insert(form, page.clone());
+        } else if ticketed.is_some_and(|it| page.has_field_with(&it.ticket)) {
+            // Whoever goes back and reloads must not be given the ticket.
+            let content = html! { a href="" { "Log in to go on" } };
+            self.answers.insert(form, Page::new("That has been done", content));
         }
         Ok(page)
     }

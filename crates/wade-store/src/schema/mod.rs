@@ -78,6 +78,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("unannounced_profiles.sql"),
     include_str!("push_history.sql"),
     include_str!("mailboxes.sql"),
+    include_str!("new_users.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

@@ -304,3 +304,14 @@ async fn the_account_page_sends_no_mail_for_a_suspended_user() {
     let form = [("ticket", &*ticket(page).await), ("add_email", "bob@example.org")];
     post(page, &form).await.refused(403, "suspended");
 }
+
+#[tokio::test]
+async fn a_form_of_the_account_page_that_a_browser_sends_again_lets_nobody_in() {
+    let (_server, app) = App::start().await;
+    let page = app.url("account_management_uri");
+    let form = [("ticket", &*ticket(page).await), ("log_out", "PHONE12345")];
+
+    assert!(post(page, &form).await.text().contains("ticket"));
+    let again = post(page, &form).await;
+    assert!(again.text().contains("has been done") && !again.text().contains("ticket"));
+}

@@ -125,6 +125,8 @@ async fn the_quarantine_of_a_room_fetches_its_history_or_says_that_it_could_not(
         let complaint = try_wade(&home, command).await.unwrap_err();
         assert!(complaint.contains("was not searched"), "{complaint}");
     }
+    // Our own user has sent nothing before this server's join.
+    wade(&home, "users redact ada").await;
 
     gate.release();
     ada.join(&room, hub.name()).await;

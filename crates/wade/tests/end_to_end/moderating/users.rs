@@ -193,3 +193,29 @@ async fn an_address_that_an_admin_has_set_logs_in_by_the_older_form_too() {
     });
     assert_eq!(server.client().post("/login", login).await.text("user_id"), ada.id);
 }
+
+#[tokio::test]
+async fn a_new_user_is_joined_to_the_first_rooms_despite_a_crash_but_not_to_one_that_they_have_left()
+ {
+    let world = World::new();
+    let (mut home, (hub, gate)) = tokio::join!(world.wade(), world.gated_wade());
+    let (ada, bob) = (home.user("ada").await, hub.user("bob").await);
+    let lobby = json!({ "preset": "public_chat", "room_alias_name": "lobby" });
+    let (near, far) = (ada.create_room(lobby.clone()).await, bob.create_room(lobby).await);
+    let aliases = [home.name(), hub.name()].map(|server| format!("#lobby:{server}"));
+    home.set("registration.join_rooms", aliases).crash_and_restart().await;
+    gate.hold("/query/directory");
+    let eve = home.user("eve").await;
+    gate.is_asked("/query/directory").await;
+    eve.leave(&near).await;
+
+    home.kill();
+    gate.release();
+    home.start().await;
+
+    let rooms = async || eve.get("/joined_rooms").await.ok()["joined_rooms"].clone();
+    eventually("she is in the far room alone", async || {
+        (rooms().await == json!([far])).then_some(())
+    })
+    .await;
+}
