@@ -7,6 +7,6 @@ again.
 
 **Fix.** The import erases their content, as retention does, so that no peer's copy brings it back.
 
-**Test.** `what_synapse_hid_as_expired_stays_hidden`, `what_synapse_hid_with_a_ban_an_erasure_or_a_retention_policy_is_erased`.
+**Test.** `what_synapse_hid_as_expired_stays_hidden`, `what_synapse_hid_with_a_ban_or_a_retention_policy_is_erased`.
 
 **Cost.** Those who were in the room lose an erased user's messages too. Nothing that comes or falls due after the import is hidden.

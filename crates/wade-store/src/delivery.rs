@@ -1,24 +1,13 @@
 //! How far delivery has come with each peer.
 
-use std::collections::HashMap;
-
 use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
-use serde::{Deserialize, Serialize};
 
+pub use crate::rooms::Cursors;
 use crate::{
     Batch, Result, Store,
     rooms::OutboxIndex,
     value::{Packed, params},
 };
-
-/// Where a room's peers are in its outbox.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Cursors {
-    /// A peer has taken all before this that it is entitled to.
-    pub taken: HashMap<OwnedServerName, OutboxIndex>,
-    /// From here on we have only another server's word for that.
-    pub unconfirmed: HashMap<OwnedServerName, OutboxIndex>,
-}
 
 impl Store {
     pub fn delivery_cursors(&self) -> Result<Vec<(OwnedRoomId, Cursors)>> {

@@ -62,9 +62,13 @@ pub(crate) struct Run {
 
 impl Run {
     pub(crate) fn after(position: StreamPosition) -> Self {
+        Self { start: StreamPosition(position.0 + 1), number: Self::new_number() }
+    }
+
+    pub(crate) fn new_number() -> u64 {
         let now = u64::from(MilliSecondsSinceUnixEpoch::now().get());
         let number = now << RANDOM_BITS | rand::random::<u64>() >> (u64::BITS - RANDOM_BITS);
-        Self { start: StreamPosition(position.0 + 1), number: number & i64::MAX as u64 }
+        number & i64::MAX as u64
     }
 
     /// In milliseconds since 1970.

@@ -21,12 +21,12 @@ use tokio_util::sync::CancellationToken;
 use wade_http::Connections;
 use wade_http::MatrixError;
 use wade_store::{
-    Error, Sqlite,
+    Error, Sqlite, Store,
     postgres::{Address, Candidate, Lease, Postgres},
 };
 
 use crate::{
-    data_dir::DataDir,
+    data_dir::{DataDir, SIGNING_KEY_FILE},
     health::{READINESS_PATH, with_health},
     listener::Listener,
     storage::Storage,
@@ -51,7 +51,7 @@ pub(crate) async fn stand_by(
     let refusing = CancellationToken::new();
     let _until_active = refusing.drop_guard_ref();
     let mut idle_listeners = Some(listeners);
-    let (mut was_reachable, mut next_check) = (true, Instant::now());
+    let (mut was_reachable, mut next_check, mut has_key) = (true, Instant::now(), false);
     loop {
         let outcome;
         (outcome, candidate) = spawn_blocking(move || {
@@ -63,6 +63,20 @@ pub(crate) async fn stand_by(
             Ok(Some(postgres)) => return Storage::on_postgres(folder, postgres),
             Ok(None) => {
                 was_reachable = true;
+                if !has_key {
+                    let key;
+                    (key, candidate) =
+                        spawn_blocking(move || (candidate.secret(SIGNING_KEY_FILE), candidate))
+                            .await?;
+                    // After a loss of the database, this process may be the first to start.
+                    if let Ok(Some(key)) = key {
+                        has_key = true;
+                        let copy = |()| folder.secret(SIGNING_KEY_FILE, || key);
+                        if let Err(error) = folder.discard_unused_secrets().and_then(copy) {
+                            tracing::warn!("{error:#}");
+                        }
+                    }
+                }
                 if Instant::now() >= next_check {
                     next_check = Instant::now() + CHECK_UPLOADS_EVERY;
                     if !folder.path().join(Sqlite::FILE).exists() {
@@ -114,11 +128,11 @@ pub(crate) fn guard(api: Router, lease: Option<Lease>) -> Router {
 
 /// Waits until the lease is gone for good, which without one is never. If the database has lost
 /// commits, it also waits until the next active process is sure to know.
-pub(crate) async fn lost(lease: Option<&Lease>) {
+pub(crate) async fn lost(lease: Option<&Lease>, store: &Store) {
     match lease {
         Some(lease) => {
             lease.lost().await;
-            while lease.report_lost_commits().await.is_err() {
+            while lease.report_lost_commits(store).await.is_err() {
                 sleep(RETRY_AFTER).await;
             }
         }

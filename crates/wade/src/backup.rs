@@ -108,6 +108,7 @@ fn copy(
     // First, so that no server starts on what an interrupted restore has left.
     if purpose == Purpose::Restore {
         to.create(RESTORED_FILE, |_| Ok(()))?;
+        to.discard_unused_secrets()?;
     }
     damaged_log::check_unlocked(from).with_context(cannot_use)?;
     database.check().with_context(cannot_use)?;

@@ -11,14 +11,18 @@ use anyhow::{Context, Result, bail};
 use rustix::process::geteuid;
 use wade_store::Sqlite;
 
+use crate::secrets::key_version;
+
 /// Says that the database has been put back to an earlier copy. The next start removes it.
 pub(crate) const RESTORED_FILE: &str = "restored";
 /// Says that the server is in PostgreSQL, so that a command which lacks its URL does not turn to SQLite.
 pub(crate) const ON_POSTGRES_FILE: &str = "on-postgresql";
 /// What `wade migrate` leaves of the database.
 pub(crate) const MIGRATED_FILE: &str = "migrated.sqlite";
+pub(crate) const LAST_COMMIT_FILE: &str = "last-commit";
 pub(crate) const SIGNING_KEY_FILE: &str = "signing.key";
-/// Says that the signing key has had no database yet. Whoever brings a new key of their own makes it.
+/// Says that the signing key has had no database yet. It has that key's version, so that it does not
+/// speak for another which is put in its place. Whoever brings a new key of their own makes an empty one.
 pub(crate) const UNUSED_KEY_FILE: &str = "key-is-unused";
 pub(crate) const REGISTRATION_TOKEN_FILE: &str = "registration.token";
 /// What Synapse added to passwords before hashing them. Only a server that was imported may have it.
@@ -69,11 +73,35 @@ impl DataDir {
         Ok(secret.trim().to_owned())
     }
 
-    /// Call it before a first signing key may be made. See [`UNUSED_KEY_FILE`].
-    pub(crate) fn note_if_keyless(&self) -> Result<()> {
+    /// Call it before `key` may become the first signing key. See [`UNUSED_KEY_FILE`].
+    pub(crate) fn note_if_keyless(&self, key: &str) -> Result<()> {
         match self.path.join(SIGNING_KEY_FILE).try_exists()? {
             true => Ok(()),
-            false => self.create(UNUSED_KEY_FILE, |_| Ok(())),
+            false => self.create(UNUSED_KEY_FILE, |draft| Ok(fs::write(draft, key_version(key))?)),
+        }
+    }
+
+    /// What [`UNUSED_KEY_FILE`] says.
+    pub(crate) fn unused_key_version(&self) -> Option<String> {
+        Some(fs::read_to_string(self.path.join(UNUSED_KEY_FILE)).ok()?.trim().to_owned())
+    }
+
+    /// Removes the secrets that `wade init` has made, for a server that turns out to have its own.
+    pub(crate) fn discard_unused_secrets(&self) -> Result<()> {
+        let key = fs::read_to_string(self.path.join(SIGNING_KEY_FILE)).unwrap_or_default();
+        if self.unused_key_version().is_some_and(|it| !it.is_empty() && it == key_version(&key)) {
+            for name in [REGISTRATION_TOKEN_FILE, SIGNING_KEY_FILE, UNUSED_KEY_FILE] {
+                self.remove(name)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The file need not exist.
+    pub(crate) fn remove(&self, name: &str) -> Result<()> {
+        match fs::remove_file(self.path.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            outcome => outcome.with_context(|| format!("cannot remove {name}")),
         }
     }
 

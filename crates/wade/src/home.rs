@@ -12,7 +12,7 @@ use crate::{
     damaged_log,
     data_dir::{RESTORED_FILE, SIGNING_KEY_FILE, UNUSED_KEY_FILE},
     last_commit::LastCommit,
-    secrets::new_signing_key,
+    secrets::{key_version, new_signing_key},
     storage::Storage,
 };
 
@@ -56,15 +56,18 @@ impl Home {
             restored.display()
         );
         damaged_log::check(&storage.folder)?;
+        let new_key = new_signing_key();
         if !has_run {
-            storage.folder.note_if_keyless()?;
+            storage.folder.note_if_keyless(&new_key)?;
+        } else if storage.shared_secret(SIGNING_KEY_FILE)?.is_some() {
+            storage.folder.discard_unused_secrets()?;
         }
         let unused_key = storage.folder.path().join(UNUSED_KEY_FILE);
         let key = storage.secret(SIGNING_KEY_FILE, || {
             if has_run {
                 tracing::warn!("{path} is missing, so a new key takes over");
             }
-            new_signing_key()
+            new_key
         })?;
         let identity = Identity::parse(server_name, &key)
             .with_context(|| format!("{path} is not `ed25519 VERSION SEED`, with a base64 seed"))?;
@@ -84,7 +87,8 @@ impl Home {
             None => {
                 let mut batch = Batch::default();
                 batch.set_owner(server_name);
-                if !unused_key.try_exists()? {
+                let unused = storage.folder.unused_key_version();
+                if !unused.is_some_and(|it| it.is_empty() || it == key_version(&key)) {
                     tracing::warn!(
                         "{path} is older than the database, so rooms may have been lost"
                     );
@@ -126,17 +130,18 @@ impl Home {
             tracing::error!("the database has lost commits, and is treated as a restored backup");
         }
         if is_restored || has_gone_back || storage.has_lost_commits()? {
+            for room in rooms.all() {
+                room.begin_catching_up().await?;
+            }
+            // After the rooms, since the note says that the loss has been dealt with.
             let mut batch = Batch::default();
             batch.distrust_restored_keys();
             batch.give_up_overdue_events(MilliSecondsSinceUnixEpoch::now().get().into());
             store.note_restore(&mut batch);
             store.commit(batch).await.with_context(|| storage.cannot_use())?;
-            for room in rooms.all() {
-                room.begin_catching_up().await?;
-            }
             // Last, so that a crash has it all done again.
             storage.forget_lost_commits()?;
-            last_commit.note(store);
+            LastCommit::writable(storage).note(store);
             if is_restored {
                 fs::remove_file(restored)?;
             }

@@ -59,8 +59,9 @@ impl Init {
         self.check(&file, &folder)?;
 
         let secrets = DataDir::open(&folder)?;
-        secrets.note_if_keyless()?;
-        secrets.secret(SIGNING_KEY_FILE, new_signing_key)?;
+        let key = new_signing_key();
+        secrets.note_if_keyless(&key)?;
+        secrets.secret(SIGNING_KEY_FILE, || key)?;
         secrets.secret(REGISTRATION_TOKEN_FILE, new_token)?;
         let admin_token = secrets.secret(ADMIN_TOKEN_FILE, new_token)?;
         if self.needs_a_unit() {

@@ -9,19 +9,24 @@ use std::{
 
 use wade_store::{Moment, Store, StreamPosition};
 
-use crate::storage::Storage;
-
-const FILE: &str = "last-commit";
+use crate::{data_dir::LAST_COMMIT_FILE, storage::Storage};
 
 pub(crate) struct LastCommit(PathBuf);
 
 impl LastCommit {
     pub(crate) fn of(storage: &Storage) -> Self {
-        Self(storage.folder.path().join(FILE))
+        Self(storage.folder.path().join(LAST_COMMIT_FILE))
     }
 
-    pub(crate) fn forget(&self) -> std::io::Result<()> {
-        if self.0.try_exists()? { fs::remove_file(&self.0) } else { Ok(()) }
+    /// Makes the file for the folder's owner if it is missing, or if an earlier build has left it to root.
+    pub(crate) fn writable(storage: &Storage) -> Self {
+        let this = Self::of(storage);
+        if File::options().read(true).write(true).open(&this.0).is_err()
+            && let Err(error) = storage.folder.create(LAST_COMMIT_FILE, |_| Ok(()))
+        {
+            tracing::warn!("a loss of commits may go unnoticed: {error:#}");
+        }
+        this
     }
 
     /// Whether it shows a loss that no process has dealt with. A standby's note may be from before a restore.
@@ -45,7 +50,7 @@ impl LastCommit {
             File::options().write(true).create(true).truncate(false).mode(0o600).open(&self.0);
         let text = format!("{:020} {run:020}\n", position.0);
         if let Err(error) = file.and_then(|file| file.write_all_at(text.as_bytes(), 0)) {
-            tracing::debug!("cannot write {FILE}: {error}");
+            tracing::debug!("cannot write {LAST_COMMIT_FILE}: {error}");
         }
     }
 

@@ -1,6 +1,6 @@
 //! `wade migrate`: moves a stopped server from SQLite to PostgreSQL.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use wade_store::{
     Sqlite, SqliteFile, Store,
@@ -8,7 +8,7 @@ use wade_store::{
 };
 
 use crate::{
-    data_dir::{DataDir, LASTING_SECRETS, MIGRATED_FILE},
+    data_dir::{DataDir, LASTING_SECRETS, MIGRATED_FILE, ON_POSTGRES_FILE},
     settings::Settings,
     storage::{Storage, open_postgres},
 };
@@ -24,15 +24,28 @@ pub(crate) fn migrate(settings: &Settings) -> Result<()> {
         println!("{} has been moved already", settings.server_name);
         return Ok(());
     }
+    if !path.try_exists()? && settings.data_dir.join(ON_POSTGRES_FILE).try_exists()? {
+        println!("{} is in PostgreSQL already", settings.server_name);
+        return Ok(());
+    }
     ensure!(path.try_exists()?, "there is no {} to move", path.display());
     let folder = DataDir::open(&settings.data_dir)?;
     crate::damaged_log::check(&folder)?;
     let cannot_read = || format!("cannot use {}", path.display());
     // Opening the store brings the schema up to date, and closing it empties SQLite's log.
     let owner = Store::open_in(folder.path()).and_then(|store| store.owner());
-    if let Some(owner) = owner.with_context(cannot_read)?.filter(|it| *it != settings.server_name) {
-        bail!("{} belongs to {owner}", path.display());
-    }
+    let Some(owner) = owner.with_context(cannot_read)? else {
+        // A first start was interrupted before it had saved anything.
+        remove_log(&folder)?;
+        folder.remove(Sqlite::FILE)?;
+        folder.mark_as_on_postgres();
+        println!(
+            "{} held no server, and is removed. The next start uses {address}",
+            path.display()
+        );
+        return Ok(());
+    };
+    ensure!(owner == settings.server_name, "{} belongs to {owner}", path.display());
     let source = SqliteFile::open(&path).with_context(cannot_read)?;
 
     let postgres = open_postgres(address)?;
@@ -68,10 +81,7 @@ pub(crate) fn migrate(settings: &Settings) -> Result<()> {
     drop(source);
     // Before this the server starts only on SQLite, and after it only on PostgreSQL.
     folder.rename(Sqlite::FILE, MIGRATED_FILE)?;
-    for name in [Sqlite::LOG_FILE, Sqlite::LOG_INDEX_FILE] {
-        // They hold nothing by now.
-        std::fs::remove_file(folder.path().join(name)).ok();
-    }
+    remove_log(&folder)?;
     Storage::on_postgres(folder, postgres)
         .context("run `wade migrate` again to finish the move")?;
     println!("Moved {} to {address}: {rows} rows copied and verified", settings.server_name);
@@ -80,4 +90,10 @@ pub(crate) fn migrate(settings: &Settings) -> Result<()> {
     }
     println!("{} is no longer used", migrated.display());
     Ok(())
+}
+
+/// Those files hold nothing once the database is closed.
+fn remove_log(folder: &DataDir) -> Result<()> {
+    folder.remove(Sqlite::LOG_FILE)?;
+    folder.remove(Sqlite::LOG_INDEX_FILE)
 }

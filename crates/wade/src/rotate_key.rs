@@ -70,14 +70,21 @@ pub(crate) async fn reconcile_keys(home: &Home, backup: Option<&Path>) -> Result
         None if known.has(&other.key_id()) => return Ok(()),
         None => (&other, &**in_use),
     };
+    if backup.is_none() {
+        // The old key is known before it is replaced, and the new one only after. So a command that is
+        // interrupted loses neither, and the next does not take the new one for a standby's copy.
+        let (mut before, mut batch) =
+            (ImportedKeys::stored(&old.server_name, store)?, Batch::default());
+        before.adopt(old);
+        before.save(&mut batch);
+        store.commit(batch).await?;
+        storage.replace_secret(SIGNING_KEY_FILE, text.trim())?;
+    }
     let mut batch = Batch::default();
     known.adopt(new);
     known.add_retired(old.key_id(), old.verify_key(), MilliSecondsSinceUnixEpoch::now());
     known.save(&mut batch);
     store.commit(batch).await?;
-    if backup.is_none() {
-        storage.replace_secret(SIGNING_KEY_FILE, text.trim())?;
-    }
     let (new, old) = (new.key_id(), old.key_id());
     println!("The data folder's signing key {new} is kept, and the backup's {old} is retired");
     Ok(())

@@ -18,6 +18,10 @@ pub(crate) fn new_signing_key() -> String {
     format!("ed25519 {version} {seed}")
 }
 
+pub(crate) fn key_version(key: &str) -> &str {
+    key.split_whitespace().nth(1).unwrap_or_default()
+}
+
 /// As a JSON string, since a pepper may begin or end with white space.
 pub(crate) fn write_pepper(pepper: &str) -> String {
     serde_json::Value::from(pepper).to_string()

@@ -65,7 +65,7 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
         (settings.client_serves_federation, settings.federation.serve_clients);
     let Assembled { client_api, federation_api, monitor, clock } =
         assemble(settings, &home).await?;
-    wade_tasks::spawn(LastCommit::of(&home.storage).follow(home.store.clone()));
+    wade_tasks::spawn(LastCommit::writable(&home.storage).follow(home.store.clone()));
     wade_tasks::spawn_worker("measuring the disk", disk::measure(space, monitor.clone()));
     let both = one_port(client_api.clone(), federation_api.clone());
     let client_api = if peers_too { both.clone() } else { client_api };
@@ -90,7 +90,7 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
                 () = stop_signal => Ok(()),
                 damage = home.store.damage() => Err(damage).with_context(|| home.storage.cannot_use()),
                 name = wade_tasks::failed_service() => Err(anyhow::anyhow!("the task \"{name}\" has panicked")),
-                () = availability::lost(lease.as_ref()) => {
+                () = availability::lost(lease.as_ref(), &home.store) => {
                     // All that this process remembers is out of date, and must not be used again.
                     tracing::warn!("this process has lost the right to write, and starts over");
                     Err(process::start_over()).context("cannot start over")

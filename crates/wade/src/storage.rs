@@ -8,10 +8,7 @@ use wade_store::{
     postgres::{Address, Lease, Postgres},
 };
 
-use crate::{
-    data_dir::{DataDir, MIGRATED_FILE, ensure_on_sqlite},
-    last_commit::LastCommit,
-};
+use crate::data_dir::{DataDir, LAST_COMMIT_FILE, MIGRATED_FILE, ensure_on_sqlite};
 
 /// No other process uses it for as long as this value lives. It is displayed as its database.
 pub(crate) struct Storage {
@@ -32,7 +29,7 @@ impl Storage {
         ensure_on_sqlite(folder.path())?;
         let storage = Self { folder, postgres: None };
         if !storage.has_run()? {
-            LastCommit::of(&storage).forget().with_context(|| storage.cannot_use())?;
+            storage.folder.remove(LAST_COMMIT_FILE)?;
         }
         Ok(storage)
     }
@@ -144,7 +141,7 @@ impl Storage {
         self.folder.create(name, |draft| Ok(std::fs::write(draft, format!("{secret}\n"))?))
     }
 
-    fn shared_secret(&self, name: &str) -> Result<Option<String>> {
+    pub(crate) fn shared_secret(&self, name: &str) -> Result<Option<String>> {
         let secret = self.postgres.as_ref().map_or(Ok(None), |postgres| postgres.secret(name));
         secret.with_context(|| self.cannot_use())
     }

@@ -18,6 +18,7 @@ use super::{
 use crate::{
     Error, Result, Succession, Value,
     media::{SOME_UPLOADS, UploadedFile},
+    runs::Run,
     value::{Row, params},
 };
 
@@ -54,6 +55,8 @@ pub struct Candidate {
     seen: Option<Sight>,
     /// The number of the last commit that it has seen, over any connection.
     last_commit: i64,
+    /// The number that a run would have got when it saw that.
+    seen_before_run: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -69,7 +72,13 @@ struct Sight {
 
 impl Candidate {
     pub fn new(address: &Address) -> Self {
-        Self { link: Link::new(address), has_tables: false, seen: None, last_commit: 0 }
+        Self {
+            link: Link::new(address),
+            has_tables: false,
+            seen: None,
+            last_commit: 0,
+            seen_before_run: 0,
+        }
     }
 
     /// Blocks until it has taken the lease, or has seen that another process is renewing it.
@@ -85,6 +94,13 @@ impl Candidate {
             uploads.extend(rows.inspect_err(|_| self.seen = None)?.into_iter().map(Row::read));
         }
         uploads.into_iter().collect()
+    }
+
+    /// As [`super::Postgres::secret`]. It blocks.
+    pub fn secret(&mut self, name: &str) -> Result<Option<String>> {
+        let rows = self.link.run("SELECT secret FROM wade_secrets WHERE name = ?1", params![name]);
+        let mut rows = block_on(rows).inspect_err(|_| self.seen = None)?;
+        rows.pop().map(|row| Row::read(row).map(|(secret,)| secret)).transpose()
     }
 
     async fn watch(&mut self) -> Result<Option<Lease>> {
@@ -119,9 +135,9 @@ impl Candidate {
         let (term, renewals, is_held, last_commit): (i64, i64, bool, i64) =
             Row::read(rows.pop().unwrap_or_default())?;
         if last_commit < self.last_commit {
-            losses::report(&mut self.link).await?;
+            losses::report(&mut self.link, self.seen_before_run).await?;
         }
-        self.last_commit = last_commit;
+        (self.last_commit, self.seen_before_run) = (last_commit, Run::new_number());
         let before = self.seen.filter(|before| before.term == term);
         let saw_renewal = before.is_some_and(|before| match renewals.cmp(&before.renewals) {
             Ordering::Less => false,

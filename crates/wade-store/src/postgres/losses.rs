@@ -5,7 +5,7 @@
 //! leave a row in `wade_losses`, and to end the present term so that somebody starts afresh.
 
 use super::{Lease, Postgres, candidate::CREATE_TABLES, link::Link};
-use crate::{Database, Result, value::params};
+use crate::{Database, Result, Store, value::params};
 
 /// Each holder notes the last commit that it found. Later terms can only be left from before a restore.
 pub(super) const NOTE_TAKEOVER: &str = "
@@ -24,9 +24,20 @@ const REPORT: &str = "
     WITH ended AS (UPDATE wade_lease SET term = term + 1 RETURNING term)
     INSERT INTO wade_losses SELECT term FROM ended";
 
-pub(super) async fn report(link: &mut Link) -> Result<()> {
+/// Whether a run after the one numbered `?1` has noted a restore. If that one is lost, their times decide.
+const IS_DEALT_WITH: &str = "
+    SELECT 1 FROM restores JOIN runs AS noted USING (run)
+    WHERE COALESCE(noted.start > (SELECT MIN(start) FROM runs WHERE runs.run = ?1), noted.run > ?1)";
+
+/// Reports the loss of what was seen no later than in `run`. A process that wakes late may find one that
+/// another has dealt with, and doing so again would drop what has been saved since.
+pub(super) async fn report(link: &mut Link, run: u64) -> Result<()> {
     // The database may be from before it had them.
     link.define(CREATE_TABLES).await?;
+    let has_notes = link.run("SELECT 1 WHERE to_regclass('restores') IS NOT NULL", params![]);
+    if !has_notes.await?.is_empty() && !link.run(IS_DEALT_WITH, params![run]).await?.is_empty() {
+        return Ok(());
+    }
     link.run(REPORT, params![]).await?;
     tracing::error!(
         "the database has lost commits, and is treated as a restored backup; is its replication synchronous?"
@@ -36,11 +47,15 @@ pub(super) async fn report(link: &mut Link) -> Result<()> {
 
 impl Lease {
     /// For a holder that has lost the lease. If this fails, call it again.
-    pub async fn report_lost_commits(&self) -> Result<()> {
+    pub async fn report_lost_commits(&self, store: &Store) -> Result<()> {
         let mut link = Link::new(self.address());
         link.define(CREATE_TABLES).await?;
         let found = link.run(ARE_LOST, params![self.term(), self.last_commit()]).await?;
-        if found.is_empty() { Ok(()) } else { report(&mut link).await }
+        if found.is_empty() {
+            Ok(())
+        } else {
+            report(&mut link, store.runs[store.runs.len() - 1].number).await
+        }
     }
 }
 

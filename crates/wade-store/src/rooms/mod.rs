@@ -31,7 +31,7 @@ pub use self::{
     log::{Display, LogIndex, LogRow, Mark},
     memberships::{MembershipRecord, Outside},
     moved_rows::HistoryIndex,
-    outbox::{OutboxIndex, Span},
+    outbox::{Cursors, OutboxIndex, Span},
     pending::PendingRecord,
     purge::Purge,
     record::{AuthNumbers, PackedEvent, Summary},

@@ -1,6 +1,6 @@
 //! The events that this server must push, and to whom.
 
-use std::ops::Range;
+use std::{collections::HashMap, ops::Range};
 
 use ruma::{OwnedServerName, ServerName};
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,15 @@ pub struct Span {
     pub start: OutboxIndex,
     /// `None` while the server is in the room.
     pub end: Option<OutboxIndex>,
+}
+
+/// Where a room's peers are in its outbox.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Cursors {
+    /// A peer has taken all before this that it is entitled to.
+    pub taken: HashMap<OwnedServerName, OutboxIndex>,
+    /// From here on we have only another server's word for that.
+    pub unconfirmed: HashMap<OwnedServerName, OutboxIndex>,
 }
 
 impl Store {

@@ -6,10 +6,9 @@
 use ruma::{OwnedServerName, RoomId, serde::Raw};
 use wade_graph::{EventHash, Membership};
 
-use super::{OutboxIndex, RoomNumber, Span};
+use super::{Cursors, OutboxIndex, RoomNumber, Span};
 use crate::{
     Result, Store,
-    delivery::Cursors,
     joins::UnheardLeave,
     value::{Packed, params},
 };

@@ -162,6 +162,7 @@ known_issues! { everyday_use:
 }
 
 fixed! { as_root:
+    lost_commits_are_noticed_after_restored_was_run_as_root,
     a_restart_on_a_full_disk_gives_no_bare_io_error,
     reading_goes_on_if_a_token_is_due_on_a_full_disk,
 }
@@ -274,6 +275,12 @@ fixed! { partitions:
 }
 
 fixed! { operating:
+    a_standby_keeps_the_key_of_a_lost_database,
+    a_restore_after_init_keeps_the_backups_key,
+    migrate_finishes_on_a_database_that_holds_no_server,
+    an_interrupted_restored_brings_no_stolen_key_back,
+    a_process_that_wakes_late_reports_no_old_loss_again,
+    a_killed_start_does_not_forget_that_commits_were_lost,
     a_failover_after_a_restore_is_no_second_restore,
     a_start_after_a_killed_restore_serves_no_empty_server,
     an_import_repeats_no_to_device_message_that_a_client_has_had,

@@ -53,6 +53,7 @@ fn named_server(world: &World, name: &str) -> Server {
     fs::write(&pem, world.issue(&format!("{name} 127.0.0.1"), -1..90)).unwrap();
     fs::create_dir(server.data_dir()).unwrap();
     fs::write(server.data_dir().join("signing.key"), KEY).unwrap();
+    fs::write(server.data_dir().join("key-is-unused"), "").unwrap();
     server.set("server_name", name).set("federation.tls_cert", &pem).set("federation.tls_key", pem);
     server
 }
