@@ -119,7 +119,7 @@ struct Plan {
     creation: CanonicalJsonObject,
     /// The new room's first events. Their power levels let the user send all the rest.
     first: Vec<Draft>,
-    /// Bans and a space's children, of which there may be thousands.
+    /// Slots for calls, bans and a space's children, of which there may be thousands.
     copies: Vec<Draft>,
     /// The power levels with which the new room is left.
     levels: Draft,
@@ -225,6 +225,8 @@ impl Upgrade {
             match event.type_name() {
                 "m.room.member" => content.retain(|it, _| it == "membership" || it == "reason"),
                 "m.space.child" | "m.space.parent" if !content.is_empty() => {}
+                // Without its slot, only a moderator could start a call.
+                "m.rtc.slot" | "org.matrix.msc4143.rtc.slot" if !content.is_empty() => {}
                 _ => return Ok(()),
             }
             let (kind, state_key) = (event.kind().clone(), event.state_key().map(Into::into));

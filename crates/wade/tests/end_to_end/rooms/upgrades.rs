@@ -35,6 +35,7 @@ async fn an_upgrade_takes_along_the_settings_the_bans_and_the_ways_in() {
     let old = ada.create_room(options).await;
     bob.join(&old, hub.name()).await;
     ada.act(&old, "ban", &eve).await.ok();
+    ada.put(&format!("/rooms/{old}/state/m.rtc.slot/call"), json!({ "status": "open" })).await.ok();
     let path = format!("/rooms/{old}/upgrade");
     bob.post(&path, json!({ "new_version": "12" })).await.refused(403, "M_FORBIDDEN");
     ada.post(&path, json!({ "new_version": "5" })).await.refused(400, "M_UNSUPPORTED_ROOM_VERSION");
@@ -49,6 +50,7 @@ async fn an_upgrade_takes_along_the_settings_the_bans_and_the_ways_in() {
         new
     );
     assert_eq!(bob.content(&new, "m.room.name").await.text("name"), "Lobby");
+    assert_eq!(bob.content(&new, "m.rtc.slot/call").await.text("status"), "open");
     assert_eq!(bob.content(&new, "m.room.canonical_alias").await.text("alias"), alias);
     assert_eq!(bob.content(&new, "m.room.power_levels").await.ok()["kick"], 40);
     assert_eq!(texts(&bob.get("/publicRooms").await.ok()["chunk"], "/room_id"), [new]);
