@@ -71,9 +71,11 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("content_changes.sql"),
     include_str!("logins.sql"),
     include_str!("delayed_devices.sql"),
+    include_str!("sent_joins.sql"),
     include_str!("unannounced_profiles.sql"),
     include_str!("push_history.sql"),
     include_str!("mailboxes.sql"),
+    include_str!("seen_users.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

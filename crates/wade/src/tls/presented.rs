@@ -1,6 +1,6 @@
 //! What each handshake is given.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
@@ -10,7 +10,7 @@ use rustls::{
     server::{ClientHello, ResolvesServerCert},
     sign::CertifiedKey,
 };
-use tokio::sync::watch;
+use tokio::{sync::watch, time::timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::certificate::Certificate;
@@ -61,10 +61,11 @@ impl Presented {
     }
 
     pub(crate) async fn until_acceptable(&self) {
-        let is_acceptable = |current: &Option<Certificate>| {
-            current.as_ref().is_some_and(|certificate| certificate.check(&self.host).is_ok())
-        };
-        self.current.subscribe().wait_for(is_acceptable).await.ok();
+        let mut current = self.current.subscribe();
+        while self.check().is_err() {
+            // A certificate that is not valid yet becomes so with no change.
+            timeout(Duration::from_secs(1), current.changed()).await.ok();
+        }
     }
 
     /// Open connections stay as they are. A certificate that peers would refuse is not taken.
