@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ruma::{OwnedRoomId, RoomId, ServerName, UserId};
+use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName, UserId};
 use serde::Serialize;
 use wade_edus::{Edu, EduQueue};
 use wade_graph::{Lookup, Membership, Slot};
@@ -77,12 +77,29 @@ impl Sharing {
         edu_type: &str,
         content: &impl Serialize,
     ) -> Result<()> {
+        self.send_to(self.servers_in(rooms), edu_type, content)
+    }
+
+    /// Those to which [`Self::send`] sends.
+    pub(crate) fn servers_in<'r>(
+        &self,
+        rooms: impl IntoIterator<Item = &'r RoomId>,
+    ) -> BTreeSet<OwnedServerName> {
         let mut servers = BTreeSet::new();
         let statuses = rooms.into_iter().filter_map(|id| Some(self.rooms.get(id)?.status()));
         for status in statuses.filter(is_small) {
             let allowed = status.destinations.servers().filter(|name| status.acl.allows(name));
             servers.extend(allowed.cloned());
         }
+        servers
+    }
+
+    pub(crate) fn send_to(
+        &self,
+        servers: BTreeSet<OwnedServerName>,
+        edu_type: &str,
+        content: &impl Serialize,
+    ) -> Result<()> {
         if !servers.is_empty() {
             self.queue.send_once(servers, &Edu::new(edu_type, content)?);
         }

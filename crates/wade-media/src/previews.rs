@@ -80,19 +80,28 @@ impl Previews {
     pub async fn get(&self, link: &str, user: &UserId) -> Result<JsonObject> {
         let url = web_url(None, link).map_err(MatrixError::invalid_param)?;
         let key = (user.to_owned(), url.clone());
-        let Made { preview, expiry, .. } =
-            match self.cached(&url).filter(|made| self.0.given.get(&key) == Some(made.expiry)) {
-                Some(made) => made,
-                None => self.make_once(url, user.to_owned()).await?,
-            };
+        let Made { preview, expiry, .. } = match self
+            .cached(&url)
+            .await?
+            .filter(|made| self.0.given.get(&key) == Some(made.expiry))
+        {
+            Some(made) => made,
+            None => self.make_once(url, user.to_owned()).await?,
+        };
         self.0.given.insert(key, expiry);
         // The reason would tell the user what a name resolves to, and which ports are open there.
         let why = "That link cannot be previewed";
         preview.ok_or_else(|| MatrixError::new(StatusCode::BAD_GATEWAY, ErrorCode::Unknown, why))
     }
 
-    fn cached(&self, url: &Url) -> Option<Made> {
-        self.0.cache.get(url).filter(|made| Instant::now() < made.expiry)
+    /// `None` too if the media cache has dropped its image.
+    async fn cached(&self, url: &Url) -> Result<Option<Made>> {
+        let made = self.0.cache.get(url).filter(|made| Instant::now() < made.expiry);
+        let image = made.as_ref().and_then(|it| it.preview.as_ref()?.get("og:image")?.as_str());
+        Ok(match image.and_then(MediaUri::parse) {
+            Some(image) if !self.0.media.may_exist(&image).await? => None,
+            _ => made,
+        })
     }
 
     /// It takes as long whether or not the site has to be visited.
@@ -101,7 +110,7 @@ impl Previews {
         // In this order, nobody waits for a link behind a user who has no turn left.
         let (_users_turn, began) = (self.0.by_user.take(user.clone()).await, Instant::now());
         let links_turn = self.0.by_url.take(url.clone()).await;
-        if let Some(made) = self.cached(&url) {
+        if let Some(made) = self.cached(&url).await? {
             drop(links_turn);
             time::sleep(made.took.saturating_sub(began.elapsed())).await;
             return Ok(made);

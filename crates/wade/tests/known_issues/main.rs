@@ -249,6 +249,7 @@ fixed! { operating:
     an_import_repeats_no_to_device_message_that_a_client_has_had,
     a_clock_that_jumps_ahead_expires_nothing,
     nothing_is_acknowledged_beside_an_asynchronous_replica,
+    a_certificate_that_is_not_yet_valid_replaces_no_good_one,
     one_large_file_does_not_take_the_cache_over_its_size,
     a_key_that_is_rotated_right_after_an_import_is_retired,
     a_message_from_just_before_a_stop_expires_on_time,
@@ -301,6 +302,10 @@ fixed! { encryption:
 }
 
 fixed! { clients:
+    a_preview_names_no_image_that_the_cache_has_dropped,
+    presence_denies_no_shared_room_during_partial_state,
+    a_restart_leaves_nobody_online_for_good,
+    a_join_exchanges_presence,
     a_list_does_not_narrow_the_state_that_a_subscription_asks_for,
     a_long_profile_in_cyrillic_can_be_fetched,
     a_progressive_photograph_of_24_megapixels_gets_a_thumbnail,
