@@ -31,6 +31,7 @@ A newcomer that had not fetched the list is not told of changes from before its 
 It has no copy, and its clients were told to fetch every member's keys when they joined.
 
 Only the latest change is sent. A server that missed the one before notices by `prev_id`, and fetches the whole list.
+A list that has become empty is given with [one device that has no keys](bugs/synapses-users-kept-encrypting-for-devices-that-were-logged-out.md).
 
 **Who needs it.** In an encrypted room, and in one of up to a hundred members, every server and every client is told. In a larger
 unencrypted room no client is told, as the specification allows, and only the servers that have asked for the user's keys are. A server that never

@@ -34,7 +34,8 @@ the log outside the room's writer. The same row has the block's range of times, 
 The index only says where to look. Each match is read from the log and passes the checks that `/messages` makes, so a redaction, a withdrawal
 or a new entry in an ignore list needs no change to the index. Relations and threads are indexed by the same task on the same principle.
 
-One request tests at most a million events' filters, reads at most 64 MiB and counts at most 1,000 matches, and its token goes on from there. Searches have two threads of
+One request tests at most a million events' filters, reads at most 64 MiB and counts at most 1,000 matches, and its token goes on from there.
+It goes beyond those bounds where the next request could not begin earlier: among blocks that are not indexed yet, or that span its start. Searches have two threads of
 their own, so they delay only each other.
 
 ## What failed
@@ -45,4 +46,4 @@ seeds that never ended (`d04dcfb`).
 ## Whether it still stands
 
 Yes. The price is the last line of the table: a common word costs a thousand times what it would in a real index, because a whole block is read for each match.
-There is no stemming, only prefixes, and results are ranked within a page and not over all of history.
+There is no stemming, only prefixes, and results are ranked within what one request covers and not over all of history.

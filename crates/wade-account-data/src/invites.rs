@@ -2,15 +2,19 @@
 
 use http::StatusCode;
 use ruma::UserId;
-use serde_json::Value;
+use serde::Deserialize;
 use wade_http::MatrixError;
 use wade_store::Store;
 
 use crate::parse_or_default;
 
 pub(crate) fn blocks_invites(store: &Store, user: &UserId) -> wade_store::Result<bool> {
+    #[derive(Default, Deserialize)]
+    struct Content {
+        default_action: String,
+    }
     let stored = store.account_data(user, None, "m.invite_permission_config")?;
-    Ok(parse_or_default::<Value>(stored.as_deref())["default_action"] == "block")
+    Ok(parse_or_default::<Content>(stored.as_deref()).default_action == "block")
 }
 
 /// This blocks.

@@ -5,6 +5,7 @@
 
 mod ignored;
 mod invites;
+mod parsing;
 
 use std::{
     hash::{BuildHasher, RandomState},
@@ -18,7 +19,7 @@ use tokio::sync::Mutex;
 use wade_http::{MatrixError, Result};
 use wade_store::{Batch, Store};
 
-pub use self::{ignored::IgnoredUsers, invites::check_takes_invites};
+pub use self::{ignored::IgnoredUsers, invites::check_takes_invites, parsing::parse_or_default};
 
 /// Room for an `m.direct` that lists a few thousand rooms.
 const MAX_ITEM_BYTES: usize = 512 << 10;
@@ -96,7 +97,7 @@ impl AccountData {
             let mut content = parse_or_default(old);
             change(&mut content)?;
             let new = to_raw_value(&content).map_err(MatrixError::internal)?;
-            // What is nested too deeply to be read back would count as the default, and erase the rest.
+            // What is nested too deeply to be read back would not be kept whole.
             serde_json::from_str::<T>(new.get()).map_err(MatrixError::bad_json)?;
             Ok(new)
         })
@@ -139,9 +140,4 @@ impl AccountData {
         }
         Ok(())
     }
-}
-
-/// Clients can store anything under any type, so content that makes no sense is not an error.
-pub fn parse_or_default<T: DeserializeOwned + Default>(content: Option<&RawValue>) -> T {
-    content.and_then(|json| serde_json::from_str(json.get()).ok()).unwrap_or_default()
 }

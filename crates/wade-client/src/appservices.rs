@@ -68,7 +68,7 @@ pub(crate) async fn check_may_name(appservice: &Appservice, room: &Room) -> Resu
 
 /// An event as it goes into a transaction.
 pub(crate) fn present(view: &View, event: Arc<Event>) -> wade_rooms::Result<Box<RawValue>> {
-    let event = ClientEvent::with_replaced(view, event, Context::Alone)?;
+    let event = ClientEvent::with_replaced(view, event, Context::Alone)?.without_reason(view);
     Ok(to_raw_value(&event).map_err(wade_store::Error::damaged)?)
 }
 

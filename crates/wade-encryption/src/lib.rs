@@ -27,7 +27,7 @@ use wade_store::Store;
 use self::peers::Peers;
 pub use self::{
     backups::{BackupInfo, Backups, ranked as rank_backed_up_key},
-    device_lists::{DeviceListChanges, DeviceLists, PartialRooms, Window},
+    device_lists::{DeviceListChanges, DeviceLists, PartialRooms, Window, members_to_fetch},
     identity_keys::{
         Authority, IdentityKeys, KeyQuery, KeysAnswer, NeedsReauthentication, NewSigningKeys,
         SignatureFailures, SignedObjects, UserDevices,

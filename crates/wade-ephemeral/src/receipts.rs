@@ -1,5 +1,6 @@
 //! Read receipts: public or private, and for a whole room or one thread.
 
+mod threads;
 mod unconfirmed;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -112,6 +113,12 @@ impl Receipts {
             log_index: Some(own_log_index(&room, event).await?),
             time: MilliSecondsSinceUnixEpoch::now().get().into(),
         };
+        if let ReceiptThread::Thread(root) = thread {
+            let (root, event) = (root.clone(), event.to_owned());
+            if !room.read(move |view| threads::is_known(view, &root, event)).await? {
+                return Err(MatrixError::invalid_param("The room has no such thread"));
+            }
+        }
         let mut batch = Batch::default();
         batch.set_receipt(&receipt, None);
         self.store.commit(batch).await?;

@@ -7,10 +7,6 @@ use wade_graph::Event;
 use wade_rooms::{Display, LogIndex, Result, View};
 use wade_store::{log_index::ROWS_PER_BLOCK as ROWS, rooms::LogRow};
 
-/// How many blocks are read beyond each end of what has been indexed. More than one is only there
-/// while the indexer is behind.
-const UNINDEXED_BLOCKS: usize = 8;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Block(pub(crate) u64);
 
@@ -28,16 +24,16 @@ impl Block {
     }
 
     /// The blocks that have no summary: those at the ends of each stretch, which may still grow,
-    /// and the one below it in which the room's creation may be.
+    /// those that the indexer has yet to reach, and the one below in which the room's creation may be.
     pub(crate) fn without_summary(view: &View) -> Result<Vec<Self>> {
         let (indexed, mut blocks) = (view.store().indexed_stretches(view.number())?, Vec::new());
         for stretch in view.stretches()? {
             let participation = stretch.start.participation();
             let indexed = indexed.get(&participation).cloned().unwrap_or(nothing_of(participation));
             let below = Self::of(stretch.start).0..indexed.start.0.div_ceil(ROWS);
-            let above = Self::of(indexed.end).0..stretch.end.0.div_ceil(ROWS);
-            blocks.extend(below.rev().take(UNINDEXED_BLOCKS).map(Self));
-            blocks.extend(above.rev().take(UNINDEXED_BLOCKS).map(Self));
+            let above = Self::of(indexed.end.max(stretch.start)).0..stretch.end.0.div_ceil(ROWS);
+            blocks.extend(below.rev().map(Self));
+            blocks.extend(above.rev().map(Self));
             blocks.push(Self::of(LogIndex::floor_of(participation)));
         }
         Ok(blocks)

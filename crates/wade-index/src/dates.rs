@@ -20,7 +20,7 @@ pub fn nearest(
     let (store, room) = (view.store(), view.number());
     let summarized = match direction {
         Direction::Forward => store.blocks_since(room, time, DATE_BLOCKS)?,
-        Direction::Backward => store.blocks_until(room, time, DATE_BLOCKS)?,
+        Direction::Backward => store.blocks_until(room, time, None, DATE_BLOCKS)?,
     };
     // Each block comes with the least distance from `time` that an event in it can have.
     let mut blocks = Vec::from_iter(Block::without_summary(view)?.into_iter().map(|it| (0, it)));

@@ -9,7 +9,7 @@ use std::{
 
 use ruma::OwnedRoomId;
 use tokio::{sync::Mutex, time};
-use wade_rooms::{Display, LogIndex, Result, Room, Rooms, View};
+use wade_rooms::{Display, Error, LogIndex, Result, Room, Rooms, View};
 use wade_store::{
     Batch, Store,
     change_index::{Kind, Subject},
@@ -65,6 +65,18 @@ impl Indexer {
         time::timeout(CATCH_UP_TIMEOUT, self.finish(room)).await.ok();
     }
 
+    /// For a request that the index alone answers. On a full disk reading must go on, with what there is.
+    pub async fn require_complete(&self, room: &Room) -> Result<()> {
+        match self.finish(room).await {
+            Err(Error::Store(wade_store::Error::Full)) => Ok(()),
+            // The request is not to blame.
+            Err(Error::Store(wade_store::Error::Refused(why))) => {
+                Err(wade_store::Error::Failed(why).into())
+            }
+            outcome => outcome,
+        }
+    }
+
     /// Indexes all of a room, however long that takes.
     pub async fn finish(&self, room: &Room) -> Result<()> {
         while self.step(room).await? {}
@@ -86,7 +98,7 @@ impl Indexer {
                 match self.step(&room).await {
                     Ok(has_more) => due.extend(has_more.then(|| room.id().to_owned())),
                     // The room's next event or reader brings another try.
-                    Err(error) => tracing::debug!(room = %room.id(), "cannot index: {error}"),
+                    Err(error) => tracing::warn!(room = %room.id(), "cannot index: {error}"),
                 }
             }
             if due.is_empty() {

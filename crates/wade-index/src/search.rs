@@ -27,6 +27,11 @@ impl Position {
     /// After every event.
     pub const END: Self = Self::after(u64::MAX);
 
+    /// The first that comes after this one.
+    pub fn next(self) -> Self {
+        Self { place: self.place.next(), ..self }
+    }
+
     const fn after(time: u64) -> Self {
         Self { time, room: u32::MAX, place: LogIndex::MAX }
     }
@@ -83,13 +88,21 @@ impl<F: Fn(&Pdu) -> bool + Sync> Search<F> {
         let Some(first) = readers.first() else {
             return Ok(Matches { found: Vec::new(), rest: None });
         };
-        let filters_each = SEARCH_FILTERS.div_ceil(readers.len());
-        let each = first
-            .view()
-            .store()
-            .map_in_parallel(readers.iter().enumerate(), |(number, reader)| {
-                self.candidates(reader, number, filters_each)
-            })?;
+        let store = first.view().store();
+        let share_among = |numbers: &[usize]| {
+            store.map_in_parallel(numbers.iter(), |&number| {
+                self.candidates(&readers[number], number, SEARCH_FILTERS.div_ceil(numbers.len()))
+            })
+        };
+        let mut numbers = Vec::from_iter(0..readers.len());
+        let mut each = share_among(&numbers)?;
+        // Most rooms are short, and leave their shares to the long ones.
+        numbers.retain(|&number| each[number].1.is_some());
+        if (1..readers.len()).contains(&numbers.len()) {
+            for (&number, more) in numbers.iter().zip(share_among(&numbers)?) {
+                each[number] = more;
+            }
+        }
         // Nothing later than this has been passed over.
         let mut unsearched = each.iter().filter_map(|(_, untested)| *untested).max();
         let mut candidates =
@@ -98,8 +111,8 @@ impl<F: Fn(&Pdu) -> bool + Sync> Search<F> {
 
         let (mut found, mut bytes) = (Vec::new(), 0);
         for Candidate { latest, reader, block } in candidates {
-            // Blocks without a summary come first. They are few, and one cannot resume among them.
-            if latest < u64::MAX && (found.len() >= SEARCH_MATCHES || bytes >= SEARCH_BYTES) {
+            if self.may_stop_at(latest) && (found.len() >= SEARCH_MATCHES || bytes >= SEARCH_BYTES)
+            {
                 unsearched = unsearched.max(Some(latest));
                 break;
             }
@@ -107,14 +120,16 @@ impl<F: Fn(&Pdu) -> bool + Sync> Search<F> {
         }
         found.sort_unstable_by_key(|found| Reverse(found.position));
 
-        // False timestamps can make so many blocks span a date that no request gets past them. The
-        // search then goes on from its last match.
-        let rest = unsearched.map(Position::after).and_then(|rest| match rest < self.before {
-            true => Some(rest),
-            false => found.last().map(|last| last.position),
-        });
+        let rest = unsearched.map(Position::after);
         found.retain(|found| rest.is_none_or(|rest| found.position >= rest));
         Ok(Matches { found, rest })
+    }
+
+    /// Whether a block that reaches `latest` can be left to the next request, which must begin earlier
+    /// than this one. Blocks without a summary never can. False timestamps can make many others span
+    /// the start, and the request then takes longer.
+    fn may_stop_at(&self, latest: u64) -> bool {
+        latest < self.before.time
     }
 
     /// Also gives the time up to which the room has blocks whose filters were not tested.
@@ -125,21 +140,28 @@ impl<F: Fn(&Pdu) -> bool + Sync> Search<F> {
         filters: usize,
     ) -> Result<(Vec<Candidate>, Option<u64>)> {
         let (view, end) = (reader.view(), reader.log_end()?);
-        let mut blocks =
-            Vec::from_iter(Block::without_summary(view)?.into_iter().map(|it| (u64::MAX, it)));
-        let mut summaries =
-            view.store().blocks_until(view.number(), self.before.time, filters + 1)?;
-        let untested = summaries.get(filters).map(|summary| summary.latest);
-        summaries.truncate(filters);
-        for summary in summaries {
-            let block = Block(summary.number);
-            // The indexer may have summarized it just now.
-            if WordFilter(summary.words).may_match(&self.query)
-                && !blocks.contains(&(u64::MAX, block))
-            {
-                blocks.push((summary.latest, block));
+        let without_summary = Block::without_summary(view)?;
+        let mut blocks = Vec::from_iter(without_summary.iter().map(|&block| (u64::MAX, block)));
+        let mut first = None;
+        let untested = loop {
+            let mut summaries =
+                view.store().blocks_until(view.number(), self.before.time, first, filters + 1)?;
+            first = summaries.get(filters).map(|summary| (summary.latest, summary.number));
+            summaries.truncate(filters);
+            for summary in summaries {
+                let block = Block(summary.number);
+                // The indexer may have summarized it just now.
+                if WordFilter(summary.words).may_match(&self.query)
+                    && !without_summary.contains(&block)
+                {
+                    blocks.push((summary.latest, block));
+                }
             }
-        }
+            let untested = first.map(|(latest, _)| latest);
+            if untested.is_none_or(|latest| self.may_stop_at(latest)) {
+                break untested;
+            }
+        };
         let blocks = blocks.into_iter().filter(|(_, block)| block.places().start < end);
         Ok((
             blocks.map(|(latest, block)| Candidate { latest, reader: number, block }).collect(),

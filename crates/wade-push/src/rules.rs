@@ -123,3 +123,34 @@ fn defaults(user: &UserId) -> Ruleset {
     rules.content = legacy.content;
     rules
 }
+
+#[cfg(test)]
+mod tests {
+    use ruma::{push::RuleKind, user_id};
+    use serde_json::{json, value::to_raw_value};
+
+    use super::PushRulesContent;
+
+    #[test]
+    fn a_stored_rule_that_is_nested_too_deeply_costs_no_other() {
+        let value = (0..130).fold(json!({}), |inner, _| json!({ "a": inner }));
+        let stored = json!({ "global": {
+            "override": [{
+                "rule_id": "odd", "default": false, "enabled": true, "conditions": [],
+                "actions": [{ "set_tweak": "x", "value": value }],
+            }],
+            "content": [{
+                "rule_id": "pump", "default": false, "enabled": true, "pattern": "pump",
+                "actions": ["notify"],
+            }],
+        } });
+        let stored = to_raw_value(&stored).unwrap();
+
+        let content = PushRulesContent::new(user_id!("@bob:a.test"), Some(&stored));
+
+        assert!(content.global.get(RuleKind::Content, "pump").is_some());
+        assert!(content.global.get(RuleKind::Override, "odd").is_some());
+        let edited = serde_json::to_string(&content).unwrap();
+        assert!(serde_json::from_str::<PushRulesContent>(&edited).is_ok(), "it can be edited");
+    }
+}

@@ -143,6 +143,17 @@ impl Store {
         self.value(sql, params![user, device])
     }
 
+    /// What stands for a device in the digests of its transactions. It never changes while the device
+    /// exists, and a later device with the same ID has another.
+    pub fn transaction_scope(&self, user: &UserId, device: &DeviceId) -> Result<String> {
+        let sql = "SELECT family FROM devices
+                   WHERE user_id = ?1 AND device_id = ?2 AND is_scoped_by_family <> 0";
+        Ok(match self.value(sql, params![user, device])? {
+            Some(TokenFamily(family)) => format!("{device} {}", hex::encode(family)),
+            None => device.to_string(),
+        })
+    }
+
     /// Whether the device that was given `token`, which names `family`, is still logged in.
     pub fn has_device_of(&self, token: TokenHash, family: Option<TokenFamily>) -> Result<bool> {
         let sql = "SELECT user_id FROM retired_tokens WHERE token_hash IN (?1, ?2)
@@ -176,7 +187,7 @@ impl Batch {
             params![user, device, tokens.family],
         );
         self.push(
-            "INSERT INTO devices VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, NULL, ?9, ?4)
+            "INSERT INTO devices VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, NULL, ?9, ?4, 1)
              ON CONFLICT (user_id, device_id) DO UPDATE SET token_hash = excluded.token_hash,
                 last_seen = excluded.last_seen, last_address = excluded.last_address,
                 token_expiry = excluded.token_expiry, family = excluded.family, login = excluded.login,

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ruma::RoomId;
+use ruma::{OwnedUserId, RoomId};
 use serde_json::value::RawValue;
 use wade_encryption::OneTimeKeys;
 use wade_graph::ServerAcl;
@@ -67,16 +67,17 @@ pub(super) fn add_messages(
     Ok(())
 }
 
-/// `rooms` are those among the `changes` that the service is interested in.
+/// `rooms` are those among the `changes` that the service is interested in. `changed` has those who
+/// have come into such rooms.
 pub(super) fn add_key_updates(
     (store, one_time_keys): (&Store, &OneTimeKeys),
     changes: &Changes,
     rooms: &[(&RoomId, Kinds)],
+    mut changed: BTreeSet<OwnedUserId>,
     step: &mut Step,
 ) -> Result<()> {
     let rooms = rooms.iter().map(|(id, kinds)| (id.as_str(), kinds));
     let users = changes.users.iter().map(|(id, kinds)| (id.as_str(), kinds));
-    let mut changed = BTreeSet::new();
     for (scope, _) in rooms.chain(users).filter(|(_, kinds)| kinds.has(Kind::DeviceLists)) {
         changed.extend(store.device_list_changes(scope, changes.since.position)?);
     }

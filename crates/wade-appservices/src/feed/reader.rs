@@ -4,10 +4,12 @@
 //! belongs to no room's log, then each changed room in the order of their IDs, and last what is
 //! ephemeral, since a receipt may name one of those events. A long round takes many steps.
 
-use std::ops::Bound;
+use std::{collections::BTreeSet, ops::Bound};
 
-use ruma::RoomId;
-use wade_rooms::{LogIndex, Result};
+use ruma::{OwnedUserId, RoomId};
+use wade_encryption::members_to_fetch;
+use wade_graph::RoomState;
+use wade_rooms::{LogIndex, Mark, Result, View};
 use wade_store::{
     Store,
     appservices::{AppserviceCursor, Place},
@@ -157,14 +159,42 @@ impl Reader {
             self.ephemeral.add((store, &self.appservice), changes, &rooms, step)?;
         }
         if registration.receive_key_updates {
+            let newcomers = self.newcomers(changes)?;
             encryption::add_key_updates(
                 (store, &self.sources.one_time_keys),
                 changes,
                 &rooms,
+                newcomers,
                 step,
             )?;
         }
         Ok(())
+    }
+
+    /// The users whom the service has met in the round, by their entry into a room or by its own.
+    /// It has not been told of changes to their devices while they were apart.
+    fn newcomers(&mut self, changes: &Changes) -> Result<BTreeSet<OwnedUserId>> {
+        let mut users = BTreeSet::new();
+        for (id, _) in changes.rooms.iter().filter(|(_, kinds)| kinds.has(Kind::Events)) {
+            let Some(view) = self.sources.rooms.get(id).map(|room| room.view()) else { continue };
+            let (start, end) =
+                (view.mark(changes.since.position)?, view.mark(changes.until.position)?);
+            if start.map(|mark| mark.state) != end.map(|mark| mark.state) {
+                let before = self.followed(&view, start)?;
+                if let Some(after) = self.followed(&view, end)? {
+                    users.extend(members_to_fetch(&view, before, after)?);
+                }
+            }
+        }
+        Ok(users)
+    }
+
+    /// The state at `mark`, if in it the service is interested in the room.
+    fn followed(&mut self, view: &View, mark: Option<Mark>) -> Result<Option<RoomState>> {
+        let Some(Mark { state, log_end, .. }) = mark else { return Ok(None) };
+        let is_followed =
+            self.interest.by_members(view, state, log_end)? || self.interest.by_name(view)?;
+        Ok(is_followed.then_some(state))
     }
 
     /// The rooms that the service is interested in, of those with news other than events.

@@ -128,7 +128,7 @@ fn invite(
             let (actions, ts) =
                 (recipient.invite(view.id(), event.json())?, event.origin_server_ts());
             let shown = ClientEvent::new(view.shown(event)?, view.version(), Context::Alone);
-            (actions, Event::Held(shown.into()), Some(ts))
+            (actions, Event::Held(shown.without_reason(&view).into()), Some(ts))
         }
         Source::Outside(outside) => {
             let mut event: Fields = serde_json::from_str(outside.pdu.get()).unwrap_or_default();
@@ -151,7 +151,7 @@ fn listed(room: &Room, session: &Session, found: Notification) -> Result<Option<
     let Some(entry) = view.log(row, Direction::Forward, Display::Late, 1)?.pop() else {
         return Ok(None);
     };
-    let viewer = Viewer::joined(&view, session.clone(), Default::default());
+    let viewer = Viewer::new(&view, session.clone())?;
     Ok(Some(Listed {
         room_id: room.id().to_owned(),
         event: Event::Held(viewer.present(entry.event, Context::Alone)?.into()),

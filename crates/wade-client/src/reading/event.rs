@@ -88,6 +88,13 @@ impl ClientEvent {
         Ok(Self { replaced, ..Self::new(view.shown(event)?, view.version(), context) })
     }
 
+    /// For an event that no [`Viewer`](super::Viewer) presents, whose reader may not see its redaction.
+    pub(crate) fn without_reason(mut self, view: &View) -> Self {
+        self.shown.redacted_because =
+            self.shown.redacted_because.map(|it| view.without_content(&it));
+        self
+    }
+
     pub(crate) fn formatted(self, format: &Format) -> Self {
         Self { format: format.clone(), ..self }
     }

@@ -11,7 +11,7 @@ use serde::{
 use serde_json::Value;
 use wade_graph::{Event, EventIndex, Graph, Slot, State};
 use wade_http::JsonStream;
-use wade_rooms::{MadeUp, Shown, View};
+use wade_rooms::{MadeUp, Shown};
 use wade_store::Moment;
 
 use super::{ClientEvent, Context, Format, Viewer, allows_event, event::replaced_by};
@@ -23,7 +23,7 @@ pub(crate) fn stream(body: impl Serialize + Send + 'static) -> JsonStream {
 
 /// Serializes as an array of client events.
 pub(crate) struct Listing {
-    view: View,
+    viewer: Viewer,
     events: Vec<EventIndex>,
     context: Context,
     filter: RoomEventFilter,
@@ -36,11 +36,11 @@ pub(crate) struct Listing {
 }
 
 impl Listing {
-    pub(crate) fn new(view: &View, mut events: Vec<EventIndex>, context: Context) -> Self {
+    pub(crate) fn new(viewer: &Viewer, mut events: Vec<EventIndex>, context: Context) -> Self {
         events.sort_unstable();
         events.dedup();
         Self {
-            view: view.clone(),
+            viewer: viewer.clone(),
             events,
             context,
             filter: RoomEventFilter::default(),
@@ -65,12 +65,12 @@ impl Listing {
 
     /// Gives the viewer's own member event its `prev_content`, from which a client learns that it
     /// has accepted a direct chat. For every other event that would double what is read.
-    pub(crate) fn for_viewer(self, viewer: &Viewer, state: State) -> wade_rooms::Result<Self> {
-        let own = state.get(&self.view, Slot::member(&viewer.session.user_id))?;
+    pub(crate) fn for_viewer(self, state: State) -> wade_rooms::Result<Self> {
+        let own = state.get(&self.viewer.view, Slot::member(&self.viewer.session.user_id))?;
         let Some(own) = own.filter(|own| self.events.binary_search(&own.event).is_ok()) else {
             return Ok(self);
         };
-        let replaced = replaced_by(&self.view, &*self.view.event(own.event)?)?;
+        let replaced = replaced_by(&self.viewer.view, &*self.viewer.view.event(own.event)?)?;
         Ok(Self { replacement: replaced.map(|replaced| (own.event, replaced)), ..self })
     }
 
@@ -91,16 +91,16 @@ impl Listing {
             }
         }
         let visit = |shown: Shown| match allows_event(&self.filter, &shown.event) {
-            true => visit(shown).map_err(Failure),
+            true => visit(self.viewer.screen(shown)?).map_err(Failure),
             false => Ok(()),
         };
-        self.view.visit_shown(events.iter().copied(), visit).map_err(|Failure(error)| error)
+        self.viewer.view.visit_shown(events.iter().copied(), visit).map_err(|Failure(error)| error)
     }
 }
 
 impl Serialize for Listing {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let (mut array, version) = (serializer.serialize_seq(None)?, self.view.version());
+        let (mut array, version) = (serializer.serialize_seq(None)?, self.viewer.view.version());
         // These go first, so that a real event in the same slot has the last word.
         self.made_up.iter().try_for_each(|event| array.serialize_element(event))?;
         if let Some((emptied, now)) = &self.emptied {

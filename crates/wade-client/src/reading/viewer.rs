@@ -9,7 +9,7 @@ use ruma::UserId;
 use wade_account_data::IgnoredUsers;
 use wade_graph::{Event, EventIndex, HistoryVisibility, Lookup, Membership, Slot};
 use wade_index::Reader;
-use wade_rooms::{LogEntry, LogIndex, Mark, Result, View};
+use wade_rooms::{LogEntry, LogIndex, Mark, Result, Shown, View};
 use wade_store::{StreamPosition, rooms::Purge};
 
 use super::{ClientEvent, Context, event::cited};
@@ -18,6 +18,7 @@ use crate::session::Session;
 /// The scope of the transaction under which a delayed event is sent. Its ID is the `delay_id`.
 pub(crate) const DELAYED_SCOPE: &str = "delayed";
 
+#[derive(Clone)]
 pub(crate) struct Viewer {
     pub view: View,
     pub session: Session,
@@ -137,17 +138,8 @@ impl Viewer {
             let made = transactions.get(&event.index);
             let membership = self.membership_after(&event)?;
             let mut presented = ClientEvent::with_replaced(&self.view, event, context)?;
-            for profile in [&mut presented.shown.event].into_iter().chain(&mut presented.replaced) {
-                if self.is_erased(profile)? {
-                    *profile = self.view.without_content(profile);
-                }
-            }
-            if let Some(redaction) = &mut presented.shown.redacted_because {
-                let entry = self.view.entry_of(redaction.index)?;
-                if !entry.map_or(Ok(false), |entry| self.may_see(&entry))? {
-                    *redaction = self.view.without_content(redaction);
-                }
-            }
+            presented.shown = self.screen(presented.shown)?;
+            presented.replaced = presented.replaced.map(|it| self.unless_erased(it)).transpose()?;
             presented.membership = membership;
             presented.transaction_id =
                 made.filter(|it| it.device == self.session.device_id).map(|it| it.id.clone());
@@ -156,6 +148,22 @@ impl Viewer {
             Ok(presented)
         };
         events.into_iter().map(present).collect()
+    }
+
+    /// Takes out of an event that the user is shown those parts that they may not read.
+    pub(super) fn screen(&self, mut shown: Shown) -> Result<Shown> {
+        shown.event = self.unless_erased(shown.event)?;
+        if let Some(redaction) = &mut shown.redacted_because {
+            let entry = self.view.entry_of(redaction.index)?;
+            if !entry.map_or(Ok(false), |entry| self.may_see(&entry))? {
+                *redaction = self.view.without_content(redaction);
+            }
+        }
+        Ok(shown)
+    }
+
+    fn unless_erased(&self, event: Arc<Event>) -> Result<Arc<Event>> {
+        Ok(if self.is_erased(&event)? { self.view.without_content(&event) } else { event })
     }
 
     /// The sender's member event at the time, which even a partial state has: the event cites it.

@@ -164,7 +164,8 @@ pub(crate) async fn context(
         Ok(Response {
             event: viewer.present_one_bundled(entry.event)?,
             surroundings: around.present(&viewer)?,
-            state: Listing::new(view, events, Context::Alone).filtered(filter, Default::default()),
+            state: Listing::new(&viewer, events, Context::Alone)
+                .filtered(filter, Default::default()),
         })
     });
     Ok(stream(response.await?))

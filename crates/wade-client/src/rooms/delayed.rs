@@ -111,7 +111,8 @@ async fn add(
         ));
     }
     let (sender, room_id, kind) = (session.user_id, request.path_arg(0)?, request.path_arg(1)?);
-    let made_by = json!([sender, session.device_id, room_id, kind, transaction]);
+    let scope = scheduler.transaction_scope(&sender, &session.device_id).await?;
+    let made_by = json!([sender, scope, room_id, kind, transaction]);
     let id = hex::encode(&Sha256::digest(made_by.to_string())[..16]);
     // A repeat is answered even if the event could no longer be sent.
     if let Some(id) = scheduler.made_by(&sender, &id).await? {

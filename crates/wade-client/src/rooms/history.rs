@@ -97,7 +97,7 @@ impl Messages {
         let members = is_lazy.then(|| viewer.senders(&entries)).transpose()?;
         let chunk =
             viewer.present_bundled(entries.into_iter().map(|it| it.event), Context::Alone)?;
-        let state = members.map(|members| Listing::new(&viewer.view, members, Context::Alone));
+        let state = members.map(|members| Listing::new(viewer, members, Context::Alone));
         Ok(Self { start, end, chunk, state })
     }
 }

@@ -18,6 +18,7 @@ pub(crate) mod preview;
 pub(crate) mod relations;
 mod scheduler;
 pub(crate) mod search;
+mod search_pages;
 pub(crate) mod send;
 pub(crate) mod state;
 mod state_wait;

@@ -90,7 +90,7 @@ pub(crate) async fn initial_sync(
             membership: membership.map(|membership| membership.as_str()),
             visibility: if is_published { Visibility::Public } else { Visibility::Private },
             state: Listing::new(
-                view,
+                &viewer,
                 state_to_show(&viewer, reach.state, &entries)?,
                 Context::Alone,
             ),

@@ -24,12 +24,12 @@ use wade_index::{
     Indexer, Reader,
     relations::{self, ANNOTATION, Children, RECURSION_DEPTH, Relation, THREAD, Thread},
 };
-use wade_rooms::{ClientTransaction, LogIndex, Room, Rooms};
-use wade_store::Store;
+use wade_rooms::{ClientTransaction, HistoryIndex, LogIndex, Order, Room, Rooms, View};
+use wade_store::{Moment, Store, log_index::Span};
 
 use super::{StateWait, excerpts, no_such_event, not_in_room, page_size};
 use crate::{
-    reading::{ClientEvent, Context, Token, Viewer},
+    reading::{Bookmark, ClientEvent, Context, Token, Viewer},
     session::Session,
 };
 
@@ -118,26 +118,20 @@ async fn children(
     let (from, to) = (Token::parse(from.as_deref(), &store)?, Token::parse(to.as_deref(), &store)?);
     let room = state_wait.find_for_reader((&rooms, &remote), &room_id, &session.user_id).await?;
     excerpts::fetch_with_sequel(&remote, &room, &session, &event_id).await?;
-    indexer.catch_up(&room).await;
+    indexer.require_complete(&room).await?;
     room.read(move |view| {
         let viewer = Viewer::new(view, session)?;
         let parent = EventHash::of(&event_id).ok_or_else(no_such_event)?;
         viewer.find(parent)?.ok_or_else(no_such_event)?;
 
-        let place = |token: Option<Token>| token.map(|token| token.place(view)).transpose();
-        let (start, end) = match dir {
-            Direction::Forward => (place(from)?, place(to)?),
-            Direction::Backward => (place(to)?, place(from)?),
-        };
-        let range =
-            start.unwrap_or(LogIndex::MIN)..end.unwrap_or(LogIndex::MAX).min(viewer.log_end()?);
+        let span = span_between(view, (from, to), dir, viewer.log_end()?)?;
         let children = Children { parent, rel_type, event_type, recurse };
-        let page = children.page(&viewer, range, dir, page_size(limit, DEFAULT_LIMIT))?;
+        let page = children.page(&viewer, &span, dir, page_size(limit, DEFAULT_LIMIT))?;
         let (events, now) =
             (page.items.into_iter().map(|entry| entry.event), store.latest_moment()?);
         Ok(Json(Chunk {
             chunk: viewer.present_bundled(events, Context::Alone)?,
-            next_batch: page.next.map(|place| Token::Place(place, now)),
+            next_batch: page.next.map(|place| token_at(place, &span, now)),
             prev_batch: from,
             recursion_depth: recurse.then_some(RECURSION_DEPTH),
         }))
@@ -158,7 +152,7 @@ pub(crate) async fn threads(
     let from = Token::parse(request.from.as_deref(), &store)?;
     let room =
         state_wait.find_for_reader((&rooms, &remote), &request.room_id, &session.user_id).await?;
-    indexer.catch_up(&room).await;
+    indexer.require_complete(&room).await?;
     let limit = page_size(request.limit, DEFAULT_LIMIT);
     let unasked = match excerpts::may_fetch(&room, &session).await? {
         true => fetch_roots(&remote, &room, from, limit).await?,
@@ -167,23 +161,58 @@ pub(crate) async fn threads(
     room.read(move |view| {
         let viewer = Viewer::new(view, session)?;
         let reach = viewer.reach()?.ok_or_else(not_in_room)?.log_end;
-        let end = from.map_or(Ok(reach), |token| token.place(view))?.min(reach);
+        let span = threads_from(view, from, reach)?;
         let is_wanted = |thread: &Thread| wants_all || thread.has_participated;
-        let page = relations::threads(
-            &viewer,
-            unasked.map_or(LogIndex::MIN, LogIndex::next)..end,
-            limit,
-            is_wanted,
-        )?;
+        let page = relations::threads(&viewer, &span, unasked, limit, is_wanted)?;
         let now = store.latest_moment()?;
         Ok(Json(Chunk {
             chunk: viewer.present_bundled(page.items, Context::Alone)?,
-            next_batch: page.next.map(|place| Token::Place(place, now)),
+            next_batch: page.next.map(|place| token_at(place, &span, now)),
             prev_batch: None,
             recursion_depth: None,
         }))
     })
     .await
+}
+
+/// What lies between two tokens, of the rows before `reach`. They divide history as for `/messages`.
+fn span_between(
+    view: &View,
+    (from, to): (Option<Token>, Option<Token>),
+    direction: Direction,
+    reach: LogIndex,
+) -> wade_rooms::Result<Span> {
+    let mut span = Span { as_of: view.store().latest_moment()?.position, ..Span::until(reach) };
+    let (start, end) = if direction == Direction::Forward { (from, to) } else { (to, from) };
+    match start {
+        Some(Token::Page(it, _)) => (span.places.start, span.rows.start) = (it.at, it.first_row),
+        Some(token) => span.rows.start = token.place(view)?,
+        None => {}
+    }
+    span.places.end = match end {
+        Some(Token::Page(bookmark, _)) => bookmark.at,
+        Some(Token::Place(row, _)) => HistoryIndex::of(row),
+        Some(token) => HistoryIndex::before(token.place(view)?),
+        None => span.places.end,
+    };
+    // Whoever has been passed by a row keeps their order, or would get that row twice or never.
+    if let Some(Token::Page(Bookmark { at, order, .. }, _)) = from {
+        let latest = view.order_from(at, direction, Order::new(order.as_of))?;
+        let is_passed = latest.overtaken.iter().any(Option::is_some);
+        span.as_of = if is_passed { order.as_of } else { latest.as_of };
+    }
+    Ok(span)
+}
+
+/// Threads are always in the latest order, since that decides which reply each is listed at.
+fn threads_from(view: &View, from: Option<Token>, reach: LogIndex) -> wade_rooms::Result<Span> {
+    let Span { places, .. } = span_between(view, (from, None), Direction::Backward, reach)?;
+    Ok(Span { places, ..Span::until(reach) })
+}
+
+fn token_at(place: HistoryIndex, span: &Span, now: Moment) -> Token {
+    let order = Order::new(span.as_of.min(now.position));
+    Token::Page(Bookmark { first_row: span.rows.start, ..Bookmark::new(place, order) }, now)
 }
 
 /// Fetches the roots of up to `limit` threads that began before our join, the latest first. A root that
@@ -193,9 +222,9 @@ async fn fetch_roots(
     room: &Room,
     from: Option<Token>,
     limit: usize,
-) -> Result<Option<LogIndex>> {
+) -> Result<Option<HistoryIndex>> {
     let roots = room.read(move |view| {
-        relations::unfetched_roots(view, from.map_or(Ok(LogIndex::MAX), |it| it.place(view))?)
+        relations::unfetched_roots(view, &threads_from(view, from, LogIndex::MAX)?)
     });
     let mut roots = roots.await?;
     roots.retain(|(_, root)| !remote.is_denied(room, root));

@@ -83,6 +83,15 @@ impl Scheduler {
         scheduler
     }
 
+    pub(super) async fn transaction_scope(
+        &self,
+        user: &UserId,
+        device: &DeviceId,
+    ) -> Result<String> {
+        let (user, device) = (user.to_owned(), device.to_owned());
+        Ok(self.store.read(move |store| store.transaction_scope(&user, &device)).await?)
+    }
+
     /// The ID of the event that `user` has scheduled by the request whose digest is `request`.
     pub(super) async fn made_by(&self, user: &UserId, request: &str) -> Result<Option<String>> {
         let (user, request) = (user.to_owned(), request.to_owned());

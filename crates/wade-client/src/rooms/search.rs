@@ -12,10 +12,10 @@ use ruma::{
 use serde::Serialize;
 use serde_json::{Value, json};
 use wade_graph::{Graph, Pdu, Prefix};
-use wade_http::{JsonStream, MatrixError, Result};
+use wade_http::{JsonStream, Result};
 use wade_index::{
     Reader,
-    search::{Match, Matches, Position, Search},
+    search::{Match, Position, Search},
     words::{Field, Query},
 };
 use wade_limits::{Leases, reading::SEARCHES_AT_ONCE, users};
@@ -25,6 +25,7 @@ use wade_store::{Store, accounts::Profile};
 use super::{
     context::{Presented, Surroundings, events_in},
     page_size, predecessor,
+    search_pages::SearchToken,
 };
 use crate::{
     reading::{ClientEvent, Context, Listing, Viewer, allows_event, stream},
@@ -108,19 +109,12 @@ pub(crate) async fn search(
     let Some(criteria) = request.search_categories.room_events else {
         return Ok(stream(json!({ "search_categories": {} })));
     };
-    let resumed = request.next_batch.as_deref().map(parse_token).transpose()?;
+    let resumed = request.next_batch.as_deref().map(SearchToken::parse).transpose()?;
     let results = searches.run(session.user_id.clone(), move |store| {
         let viewers = viewers(store, &rooms, &session, &criteria.filter)?;
         answer(&viewers, &criteria, resumed)
     });
     Ok(stream(Response { search_categories: [("room_events", results.await?)].into() }))
-}
-
-/// A token holds the first page's count, and where to go on.
-fn parse_token(token: &str) -> Result<(usize, Position)> {
-    let parts = token.split_once('_');
-    let parsed = parts.and_then(|(count, position)| count.parse().ok().zip(position.parse().ok()));
-    parsed.ok_or_else(|| MatrixError::invalid_param("That is not a token from a search"))
 }
 
 /// The rooms that the user is in or has left, as far as the filter allows. A room that the filter
@@ -150,7 +144,7 @@ fn viewers(
 fn answer(
     viewers: &[Viewer],
     criteria: &Criteria,
-    resumed: Option<(usize, Position)>,
+    resumed: Option<SearchToken>,
 ) -> Result<RoomEvents> {
     // The rooms have been chosen already.
     let mut filter = criteria.filter.clone();
@@ -162,26 +156,22 @@ fn answer(
             .as_ref()
             .map_or(Field::ALL.into(), |keys| keys.iter().filter_map(field).collect()),
         filter: |event: &Pdu| allows_event(&filter, event),
-        before: resumed.map_or(Position::END, |(_, position)| position),
+        before: resumed.map_or(Position::END, |token| token.before),
     };
-    let Matches { mut found, rest } = search.run(viewers)?;
-    let (count, limit) =
-        (resumed.map_or(found.len(), |it| it.0), page_size(filter.limit, DEFAULT_LIMIT));
-    let next = if criteria.order_by == Some(OrderBy::Recent) {
-        found.get(limit - 1).map(|last| last.position).or(rest)
-    } else {
-        // A later page could hold a better match, so there is one only if this has none at all.
-        found.sort_by(|a, b| b.rank.total_cmp(&a.rank));
-        rest.filter(|_| found.is_empty())
+    let (matches, limit) = (search.run(viewers)?, page_size(filter.limit, DEFAULT_LIMIT));
+    let token = resumed.unwrap_or(SearchToken::new(matches.found.len(), search.before));
+    let (found, next) = match criteria.order_by {
+        Some(OrderBy::Recent) => token.page_by_time(matches, limit),
+        _ => token.page_by_rank(matches, limit),
     };
 
     let mut page = RoomEvents {
-        count,
+        count: token.count,
         highlights: search.query.words().into(),
-        next_batch: next.map(|position| format!("{count}_{position}")),
+        next_batch: next.map(|next| next.to_string()),
         ..RoomEvents::default()
     };
-    for Match { reader, position, rank } in found.into_iter().take(limit) {
+    for Match { reader, position, rank } in found {
         if let Some(entry) = viewers[reader].intact_at(position.place)? {
             page.add(&viewers[reader], criteria, entry, rank)?;
         }
@@ -228,7 +218,7 @@ impl RoomEvents {
         {
             reach.state.full().ok_or(Error::PartialState)?;
             let events = events_in(view, reach.state, Prefix::ALL)?;
-            self.state.insert(view.id().to_owned(), Listing::new(view, events, Context::Alone));
+            self.state.insert(view.id().to_owned(), Listing::new(viewer, events, Context::Alone));
         }
 
         let wanted = &criteria.event_context;

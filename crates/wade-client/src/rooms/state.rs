@@ -73,7 +73,7 @@ pub(crate) async fn get_all(
     let room = state_wait.find(&rooms, &request.room_id, &session.user_id).await?;
     FromState::of(&room, async {
         let state = full_state(state_wait, &room, &session, None).await?;
-        Ok(stream(list(&room, state, Prefix::ALL, |_| true).await?))
+        Ok(stream(list(&room, session, state, Prefix::ALL, |_| true).await?))
     })
     .await
 }
@@ -108,7 +108,9 @@ pub(crate) async fn members(
             let (is_wanted, most) = (is_wanted.clone(), settings.max_members_for_browsers);
             room.read(move |view| refuse_a_crowd(view, state, is_wanted, most)).await?;
         }
-        Ok(stream(Response { chunk: list(&room, state, Prefix::MEMBERS, is_wanted).await? }))
+        Ok(stream(Response {
+            chunk: list(&room, session, state, Prefix::MEMBERS, is_wanted).await?,
+        }))
     })
     .await
 }
@@ -163,7 +165,7 @@ pub(crate) async fn joined_members(
     FromState::of(&room, async {
         let state = full_state(state_wait, &room, &session, None).await?;
         let is_joined = |entry: &Entry| entry.membership == Some(Membership::Join);
-        let joined = JoinedMembers(list(&room, state, Prefix::MEMBERS, is_joined).await?);
+        let joined = JoinedMembers(list(&room, session, state, Prefix::MEMBERS, is_joined).await?);
         Ok(stream(Response { joined }))
     })
     .await
@@ -171,6 +173,7 @@ pub(crate) async fn joined_members(
 
 async fn list(
     room: &Room,
+    session: Session,
     state: FullState,
     within: Prefix,
     is_wanted: impl Fn(&Entry) -> bool + Send + 'static,
@@ -180,7 +183,7 @@ async fn list(
         for entry in state.entries(view, within) {
             events.extend(Some(entry?).filter(&is_wanted).map(|entry| entry.event));
         }
-        Ok(Listing::new(view, events, Context::Alone))
+        Ok(Listing::new(&Viewer::new(view, session)?, events, Context::Alone))
     })
     .await
 }

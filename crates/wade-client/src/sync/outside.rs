@@ -1,10 +1,15 @@
 //! Rooms as they are shown to a user who is not in them: in stripped state.
 
-use ruma::{OwnedUserId, UserId, serde::Raw};
-use serde_json::value::{RawValue, to_raw_value};
-use wade_graph::Slot;
+use std::sync::Arc;
+
+use ruma::{OwnedUserId, UserId, events::StateEventType, serde::Raw};
+use serde_json::{
+    Value,
+    value::{RawValue, to_raw_value},
+};
+use wade_graph::{Event, Membership, RoomState, Slot};
 use wade_poll::{Source, UserRoom};
-use wade_rooms::{MembershipRecord, Outside, Result};
+use wade_rooms::{MembershipRecord, Outside, Result, View};
 use wade_store::StreamPosition;
 
 use super::{
@@ -27,8 +32,11 @@ pub(super) fn preview(
         Source::Graph(room) => {
             let view = room.view();
             let state = view.mark(now)?.map_or(view.status().state, |mark| mark.state);
-            let mut events = view.preview(state)?;
             let own = state.known().event(&view, Slot::member(user))?;
+            let mut events = match &own {
+                Some(own) if own.membership() == Some(Membership::Invite) => view.preview(state)?,
+                own => preview_for_knock(&view, state, own.as_deref())?,
+            };
             if let Some(invite) = own.as_ref().filter(|own| own.sender() != user) {
                 events.extend(state.known().event(&view, Slot::member(invite.sender()))?);
             }
@@ -40,6 +48,20 @@ pub(super) fn preview(
             Ok(events.map(|event| fields(event, &STRIPPED)).collect())
         }
     }
+}
+
+/// Once a room takes no more knocks, whoever has knocked knows only what it showed them then.
+fn preview_for_knock(view: &View, now: RoomState, own: Option<&Event>) -> Result<Vec<Arc<Event>>> {
+    let knock = own.filter(|own| own.membership() == Some(Membership::Knock));
+    let then = knock.map(|it| view.meta(it.index)).transpose()?.and_then(|it| it.state_before());
+    for state in [now].into_iter().chain(then) {
+        let rules = state.event(view, StateEventType::RoomJoinRules)?;
+        let rules: Value = rules.and_then(|it| it.content_as()).unwrap_or_default();
+        if matches!(rules["join_rule"].as_str(), Some("knock" | "knock_restricted" | "public")) {
+            return view.preview(state);
+        }
+    }
+    Ok(Vec::from_iter(now.event(view, StateEventType::RoomCreate)?))
 }
 
 /// Who sent the user's member event.

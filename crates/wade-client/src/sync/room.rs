@@ -341,10 +341,10 @@ impl Window<'_> {
         if state.events.len() <= MAX_PRELOADED {
             viewer.view.preload(state.events.iter().copied())?;
         }
-        let listing = Listing::new(&viewer.view, state.events, Context::InRoom)
+        let listing = Listing::new(viewer, state.events, Context::InRoom)
             .with_made_up(self.never_filled(now)?)
             .with_emptied(state.emptied, now)
-            .for_viewer(viewer, self.end.state.known())?;
+            .for_viewer(self.end.state.known())?;
         let listing = Box::new(listing.filtered(ask.filter.room.state.clone(), ask.format.clone()));
         Ok(RoomEntry {
             timeline: TimelineSection {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use wade_graph::{Change, Entry, EventIndex, Graph, Prefix, RoomState, Slot, State};
+use wade_graph::{Change, Entry, EventIndex, Graph, Membership, Prefix, RoomState, Slot, State};
 use wade_rooms::{LogEntry, LogIndex, Mark, Result, View};
 
 use super::{Style, room::Window, sent_members::SentInRoom, timeline::Timeline};
@@ -167,14 +167,40 @@ impl<'w> Plan<'w> {
                 self.removed.extend(gone.filter_map(|it| Some((it.slot, it.old?.event))));
             }
         } else if let Some(start) = followed {
-            for &had in [&start].into_iter().chain(ends) {
+            for &had in [&start].into_iter().chain(ends).chain(&self.departure()?) {
                 self.correct_members(had, self.end)?;
             }
             if may_have_any {
                 self.renew_members(self.end)?;
             }
+        } else if let Some(left) = self.departure()?.filter(|_| ask.is_lazy()) {
+            // A client keeps the members of a room that it has left, and does not ask for them again.
+            if left.log_end <= at_since.log_end {
+                let earlier = ends.iter().filter(|_| left.state.is_partial());
+                for &had in earlier.chain([&left]) {
+                    self.correct_members(had, self.end)?;
+                }
+            } else if self.had_been_joined(at_since)? {
+                // Only the last departure is kept, and the client has the members of an earlier one.
+                self.renew_members(self.end)?;
+            }
         }
         Ok(())
+    }
+
+    /// Where the user last stopped being joined.
+    fn departure(&self) -> Result<Option<Mark>> {
+        Ok(self.view.membership(&self.window.ask.session.user_id)?.and_then(|it| it.departure))
+    }
+
+    /// Whether the user had been in the room at any time before `mark`.
+    fn had_been_joined(&self, mark: Mark) -> Result<bool> {
+        let slot = Slot::member(&self.window.ask.session.user_id);
+        let mut member = mark.state.known().event(self.view, slot)?;
+        while let Some(outside) = member.take_if(|it| it.membership() != Some(Membership::Join)) {
+            member = self.view.find_in_slot(outside.auth_events(), slot)?;
+        }
+        Ok(member.is_some())
     }
 
     /// Sends every member of the `full` state to a lazy client of which we cannot tell what it has.

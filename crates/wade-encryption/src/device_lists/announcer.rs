@@ -32,7 +32,7 @@ use super::{
     changes::present_users,
     recipients::{Reach, recipients},
     tracking::{joined_rooms, may_be_tracked, rooms_with},
-    updates::{device_update, no_such_device, signing_update},
+    updates::{NO_SUCH_DEVICE, device_update, no_such_device, signing_update},
 };
 
 /// The pause after the store has failed.
@@ -99,24 +99,33 @@ impl Announcer {
                 sleep(RETRY_AFTER).await;
             }
         };
-        let rooms = self.rooms.all();
+        let mut rooms = self.rooms.all();
         let refresh = async {
-            if let Err(error) = self.have_lists_fetched_afresh(rooms).await {
-                tracing::warn!(%error, "peers were not asked to fetch our device lists afresh");
+            loop {
+                match self.have_lists_fetched_afresh(&rooms).await {
+                    Ok(unread) if unread.is_empty() => break,
+                    Ok(unread) => rooms = unread,
+                    Err(error) => {
+                        tracing::warn!(%error, "peers cannot be asked to fetch our device lists for now")
+                    }
+                }
+                sleep(RETRY_AFTER).await;
             }
         };
         tokio::join!(follow, refresh);
     }
 
-    /// Tells the servers of `rooms` that their copies of our members' lists may be wrong.
-    async fn have_lists_fetched_afresh(&self, rooms: Vec<Room>) -> Result<()> {
+    /// Tells the servers of `rooms` that their copies of our members' lists may be wrong. Gives the
+    /// rooms that could not be read.
+    async fn have_lists_fetched_afresh(&self, rooms: &[Room]) -> Result<Vec<Room>> {
         let is_joining = rooms.iter().map(Seen::of).any(|it| it.is_partial && it.local_members > 0);
-        let mut users = BTreeSet::new();
+        let (mut users, mut unread) = (BTreeSet::new(), Vec::new());
         for room in rooms {
             match room.read(members_whose_lists_may_be_wrong).await {
                 Ok(members) => users.extend(members),
                 Err(error) => {
-                    tracing::warn!(room = %room.id(), %error, "its members cannot be read")
+                    tracing::warn!(room = %room.id(), %error, "its members cannot be read");
+                    unread.push(room.clone());
                 }
             }
         }
@@ -128,7 +137,7 @@ impl Announcer {
             let prepare = move |store: &Store| -> Result<Vec<_>> {
                 let rooms = joined_rooms(store, &rooms, &owner)?;
                 let servers = recipients(&rooms, &HashMap::new(), 0, Reach::Everyone);
-                let device = (&*owner, "NO_SUCH_DEVICE".into());
+                let device = (&*owner, NO_SUCH_DEVICE.into());
                 servers.iter().map(|server| no_such_device(store, server, device)).collect()
             };
             let edus = self.store.read(prepare).await?;
@@ -138,7 +147,7 @@ impl Announcer {
                 sleep(pause).await;
             }
         }
-        Ok(())
+        Ok(unread)
     }
 
     /// Goes on until the store fails.
@@ -157,6 +166,8 @@ impl Announcer {
             self.store.suspect_loss();
         }
         let (mut has_renewed, mut failed, mut retry_at) = (false, BTreeMap::new(), Instant::now());
+        // The rooms whose clients have yet to be told of a loss.
+        let mut untold = BTreeSet::new();
         loop {
             let mut due = BTreeMap::new();
             tokio::select! {
@@ -171,6 +182,7 @@ impl Announcer {
                     // As if each were new, so that its members' lists are announced.
                     seen.clear();
                     due.extend(self.rooms.all().into_iter().map(|room| (room.id().to_owned(), room)));
+                    untold.extend(due.keys().cloned());
                     has_renewed = true;
                     changed.notify_one();
                 }
@@ -184,6 +196,13 @@ impl Announcer {
             for (id, room) in due {
                 let (before, now) = (seen.get(&id), Seen::of(&room));
                 let followed = async {
+                    if untold.contains(&id) {
+                        let batch = room.read(report_remote_members).await?;
+                        if !batch.is_empty() {
+                            self.store.commit(batch).await?;
+                        }
+                        untold.remove(&id);
+                    }
                     self.follow_room(&room, before, &now).await?;
                     if has_renewed && before.is_none_or(|it| now.may_have_more_of_ours(it)) {
                         self.announce_members(&room).await?;
@@ -236,15 +255,6 @@ impl Announcer {
 
     async fn renew_all(&self) -> Result<()> {
         tracing::warn!("the database may have lost changes to devices, so all are announced again");
-        for room in self.rooms.all() {
-            match room.read(report_remote_members).await {
-                Ok(batch) if batch.is_empty() => {}
-                Ok(batch) => _ = self.store.commit(batch).await?,
-                Err(error) => {
-                    tracing::warn!(room = %room.id(), "its members cannot be read: {error}")
-                }
-            }
-        }
         let mut batch = Batch::default();
         batch.renew_device_lists();
         Ok(self.store.commit(batch).await.map(drop)?)

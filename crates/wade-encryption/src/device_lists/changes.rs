@@ -90,22 +90,7 @@ impl DeviceLists {
         if before.is_none() && after.is_none() {
             return Ok(());
         }
-        let known = |state: Option<RoomState>| state.map_or(State::EMPTY, RoomState::known);
-        // Under partial state, members become known long after they joined. Only the clients of
-        // an encrypted room need to hear of those.
-        let wants_all = match before.zip(after) {
-            Some((before, after)) if before.is_partial() => is_encrypted(view, after)?,
-            _ => true,
-        };
-        for Change { slot, old, new } in known(before).diff(view, known(after), Prefix::MEMBERS)? {
-            match (old.filter(is_present), new.filter(is_present)) {
-                (_, Some(new)) if wants_all || came_after_our_join(view, &new)? => {
-                    changed.extend(user_of(view, new)?)
-                }
-                (Some(old), None) => gone.extend(user_of(view, old)?.map(|user| (slot, user))),
-                _ => {}
-            }
-        }
+        compare_members(view, before, after, changed, gone)?;
 
         let Some((before, after)) = before.zip(after) else { return Ok(()) };
         // The changes of those who were not known to be members have been kept for full state.
@@ -171,6 +156,48 @@ impl Window<'_> {
         let start = view.mark(self.since)?;
         Ok(departure.zip(start).is_some_and(|(left, start)| left.log_end > start.log_end))
     }
+}
+
+/// The members whose lists are new to whoever follows a room in the state `after`, or may have changed
+/// while they were away. `before` is the state in which the room was followed until then, if it was.
+pub fn members_to_fetch(
+    view: &View,
+    before: Option<RoomState>,
+    after: RoomState,
+) -> Result<BTreeSet<OwnedUserId>> {
+    let mut changed = BTreeSet::new();
+    if is_tracked(view, after)? {
+        let was_tracked = before.map_or(Ok(false), |before| is_tracked(view, before))?;
+        let before = before.filter(|_| was_tracked);
+        compare_members(view, before, Some(after), &mut changed, &mut Gone::new())?;
+    }
+    Ok(changed)
+}
+
+fn compare_members(
+    view: &View,
+    before: Option<RoomState>,
+    after: Option<RoomState>,
+    changed: &mut BTreeSet<OwnedUserId>,
+    gone: &mut Gone,
+) -> Result<()> {
+    let known = |state: Option<RoomState>| state.map_or(State::EMPTY, RoomState::known);
+    // Under partial state, members become known long after they joined. Only the clients of
+    // an encrypted room need to hear of those.
+    let wants_all = match before.zip(after) {
+        Some((before, after)) if before.is_partial() => is_encrypted(view, after)?,
+        _ => true,
+    };
+    for Change { slot, old, new } in known(before).diff(view, known(after), Prefix::MEMBERS)? {
+        match (old.filter(is_present), new.filter(is_present)) {
+            (_, Some(new)) if wants_all || came_after_our_join(view, &new)? => {
+                changed.extend(user_of(view, new)?)
+            }
+            (Some(old), None) => gone.extend(user_of(view, old)?.map(|user| (slot, user))),
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
 pub(super) fn present_users(view: &View, state: RoomState) -> Result<Vec<OwnedUserId>> {

@@ -26,8 +26,8 @@ use wade_rooms::Rooms;
 use wade_store::{Batch, Store, encryption::Reader};
 use wade_tasks::spawn_service;
 
-pub use self::changes::{DeviceListChanges, PartialRooms, Window};
-pub(crate) use self::updates::no_such_device;
+pub use self::changes::{DeviceListChanges, PartialRooms, Window, members_to_fetch};
+pub(crate) use self::updates::{NO_SUCH_DEVICE, no_such_device};
 use self::{
     announcer::Announcer,
     cache::{RemoteKeys, Vacancy},

@@ -8,6 +8,9 @@ use wade_store::{Store, encryption::DeviceListVersion};
 
 use crate::signed::Signed;
 
+/// Stands where the protocol needs a device, and we have none to name.
+pub(crate) const NO_SUCH_DEVICE: &str = "NO_SUCH_DEVICE";
+
 /// Only the latest change is sent. A server that has not seen the one before it fetches the
 /// whole list (Server-Server API, "Device Management").
 pub(super) fn device_update(

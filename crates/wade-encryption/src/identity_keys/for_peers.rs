@@ -6,7 +6,7 @@ use wade_http::{MatrixError, Result};
 use wade_store::Store;
 
 use super::{IdentityKeys, KeyQuery, KeysAnswer, UserKeys};
-use crate::{checks, signed::Signed};
+use crate::{checks, device_lists::NO_SUCH_DEVICE, signed::Signed};
 
 /// The answer to the Server-Server API's `/user/devices`.
 #[derive(Debug, Serialize)]
@@ -25,7 +25,8 @@ struct Device {
     device_id: OwnedDeviceId,
     #[serde(skip_serializing_if = "Option::is_none")]
     device_display_name: Option<String>,
-    keys: Signed,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    keys: Option<Signed>,
 }
 
 impl IdentityKeys {
@@ -60,10 +61,16 @@ impl IdentityKeys {
                 Some(Device {
                     device_id: device.device_id,
                     device_display_name: device.display_name,
-                    keys,
+                    keys: Some(keys),
                 })
             });
-            let devices = devices.collect();
+            let mut devices = Vec::from_iter(devices);
+            // Synapse tells its clients only of a list that has a device in it, so they would go on
+            // encrypting for the last ones. It lists devices without keys itself, and shows none.
+            if devices.is_empty() && stream_id > 0 && !is_stranger {
+                let device_id = NO_SUCH_DEVICE.into();
+                devices.push(Device { device_id, device_display_name: None, keys: None });
+            }
             Ok(UserDevices {
                 user_id,
                 stream_id,

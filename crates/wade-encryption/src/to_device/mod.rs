@@ -87,9 +87,8 @@ impl ToDevice {
         let (device, transaction) = (device.to_owned(), transaction.to_owned());
         let (this, user, event_type) = (self.clone(), sender.to_owned(), event_type.to_owned());
         let prepare = move |store: &Store| -> Result<_> {
-            // The family tells the device from a deleted one that had the same ID.
-            let family = store.token_family(&user, &device)?.map(|family| family.0);
-            let id = digest(&json!([device, family, event_type, transaction]));
+            let scope = store.transaction_scope(&user, &device)?;
+            let id = digest(&json!([scope, event_type, transaction]));
             if store.has_to_device_id(user.as_str(), &id)? {
                 return Ok(None);
             }

@@ -6,11 +6,12 @@ use ruma::{OwnedEventId, api::Direction, events::TimelineEventType};
 use wade_graph::{Event, EventHash, Pdu};
 use wade_limits::reading::{BUNDLED_REFERENCES, UNFIT_EVENTS};
 use wade_rooms::{LogIndex, Result};
+use wade_store::log_index::Span;
 
 use super::{Children, REFERENCE, REPLACE, Relation, Thread};
 use crate::{Reader, reader::is_redacted};
 
-/// An edit's place in the log need not follow its timestamp, so the last few are compared.
+/// An edit's place in history need not follow its timestamp, so the last few are compared.
 const EDITS_COMPARED: usize = 8;
 
 pub struct Bundle {
@@ -37,7 +38,7 @@ impl Bundle {
         let rel_type = Some(REFERENCE.to_owned());
         let references =
             Children { parent: event.hash(), rel_type, event_type: None, recurse: false };
-        let whole_log = LogIndex::MIN..LogIndex::MAX;
+        let whole_log = &Span::until(LogIndex::MAX);
         let references =
             references.page(reader, whole_log, Direction::Forward, BUNDLED_REFERENCES)?;
         Ok(Self {
@@ -57,8 +58,11 @@ pub fn latest_edit(reader: &impl Reader, original: &Arc<Event>) -> Result<Option
         return Ok(None);
     }
     let (room, sender, mut edits) = (view.number(), original.sender(), Vec::new());
-    for row in view.store().children_by(room, original.hash(), REPLACE, sender, UNFIT_EVENTS)? {
-        let edit = reader.intact_at(row.log_index)?.map(|entry| entry.event);
+    let all = &Span::until(LogIndex::MAX);
+    for place in
+        view.store().children_by(room, original.hash(), REPLACE, sender, all, UNFIT_EVENTS)?
+    {
+        let edit = reader.intact_at(place.row)?.map(|entry| entry.event);
         edits.extend(edit.filter(|edit| may_replace(edit, original)));
         if edits.len() == EDITS_COMPARED {
             break;

@@ -1,11 +1,10 @@
 //! Listing the events that relate to one event.
 
-use std::ops::Range;
-
 use ruma::api::Direction;
 use wade_graph::{EventHash, Pdu};
-use wade_limits::reading::{RELATION_ROWS, UNFIT_EVENTS};
-use wade_rooms::{LogEntry, LogIndex, Result, View};
+use wade_limits::reading::UNFIT_EVENTS;
+use wade_rooms::{LogEntry, Result, View};
+use wade_store::log_index::{Generations, Span};
 
 use super::{Page, REPLACE, Relation};
 use crate::{Reader, reader::is_redacted};
@@ -24,18 +23,22 @@ pub struct Children {
 }
 
 impl Children {
-    /// Up to `limit` of them, from one end of `range`.
+    /// Up to `limit` of them, from one end of `span`.
     pub fn page(
         &self,
         reader: &impl Reader,
-        range: Range<LogIndex>,
+        span: &Span,
         direction: Direction,
         limit: usize,
     ) -> Result<Page<LogEntry>> {
         let (mut items, most_read) = (Vec::new(), limit + UNFIT_EVENTS);
-        let places = self.places(reader.view(), range, direction, most_read + 1)?;
+        let (store, room) = (reader.view().store(), reader.view().number());
+        let below = (self.parent, if self.recurse { Generations::Three } else { Generations::One });
+        let rel_type = self.rel_type.as_deref();
+        let places = store.children(room, below, rel_type, span, direction, most_read + 1)?;
         for (read, place) in places.into_iter().enumerate() {
-            let mut entry = reader.intact_at(place)?.filter(|entry| self.includes(&entry.event));
+            let mut entry =
+                reader.intact_at(place.row)?.filter(|entry| self.includes(&entry.event));
             if let Some(child) = &entry
                 && edits_a_redacted_event(reader.view(), &child.event)?
             {
@@ -48,29 +51,6 @@ impl Children {
             items.extend(entry);
         }
         Ok(Page { items, next: None })
-    }
-
-    /// Where the candidates are, in the order of `direction`. The first `count` are sure to be there.
-    fn places(
-        &self,
-        view: &View,
-        range: Range<LogIndex>,
-        direction: Direction,
-        count: usize,
-    ) -> Result<Vec<LogIndex>> {
-        let (store, room, rel_type) = (view.store(), view.number(), self.rel_type.as_deref());
-        let direct =
-            store.children(room, self.parent, rel_type, range.clone(), direction, count)?;
-        let mut places = Vec::from_iter(direct.into_iter().map(|row| row.log_index));
-        if self.recurse {
-            let indirect = store.indirect_children(room, self.parent, RELATION_ROWS)?;
-            places.extend(indirect.into_iter().filter(|place| range.contains(place)));
-        }
-        places.sort_unstable();
-        if direction == Direction::Backward {
-            places.reverse();
-        }
-        Ok(places)
     }
 
     fn includes(&self, event: &Pdu) -> bool {

@@ -9,7 +9,8 @@ use serde::Deserialize;
 use serde_json::Value;
 use wade_graph::{EventHash, Pdu};
 use wade_limits::reading::UNFIT_EVENTS;
-use wade_rooms::{LogEntry, LogIndex, Result};
+use wade_rooms::{HistoryIndex, LogEntry, LogIndex, Result};
+use wade_store::log_index::Span;
 
 pub use self::{
     bundle::{Bundle, latest_edit},
@@ -54,15 +55,16 @@ impl Relation {
     /// The reader's own event of `event_type` that has this very relation, if there is one.
     pub fn sent_by(&self, reader: &impl Reader, event_type: &str) -> Result<Option<LogEntry>> {
         let (view, user) = (reader.view(), reader.user());
-        let rows = view.store().children_by(
+        let places = view.store().children_by(
             view.number(),
             self.parent,
             &self.rel_type,
             user,
+            &Span::until(LogIndex::MAX),
             UNFIT_EVENTS,
         )?;
-        for row in rows {
-            if let Some(entry) = reader.intact_at(row.log_index)?
+        for place in places {
+            if let Some(entry) = reader.intact_at(place.row)?
                 && entry.event.type_name() == event_type
                 && Self::of(&entry.event).as_ref() == Some(self)
             {
@@ -77,5 +79,5 @@ impl Relation {
 pub struct Page<T> {
     pub items: Vec<T>,
     /// The place from which the next page begins, unless this is the last.
-    pub next: Option<LogIndex>,
+    pub next: Option<HistoryIndex>,
 }

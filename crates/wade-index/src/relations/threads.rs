@@ -9,10 +9,10 @@ use std::{
 use ruma::{OwnedEventId, UserId, api::Direction};
 use wade_graph::{Event, EventHash};
 use wade_limits::reading::{RELATION_ROWS, UNFIT_EVENTS};
-use wade_rooms::{LogEntry, LogIndex, Result, View};
-use wade_store::log_index::RelationRow;
+use wade_rooms::{HistoryIndex, LogEntry, LogIndex, Result, View};
+use wade_store::log_index::{RelationRow, Span};
 
-use super::{Page, Relation, THREAD};
+use super::{Children, Page, Relation, THREAD};
 use crate::Reader;
 
 const REPLIES_AT_ONCE: usize = 200;
@@ -31,9 +31,7 @@ impl Thread {
             return Ok(None);
         }
         let (view, store, room) = (reader.view(), reader.view().store(), reader.view().number());
-        let replies = |rows, limit| {
-            store.children(room, root.hash(), Some(THREAD), rows, Direction::Backward, limit)
-        };
+        let replies = |rows, limit| store.replies(room, root.hash(), rows, limit);
         let has_participated = root.sender() == reader.user();
         let mut tally = Tally { reader, latest: None, count: 0, has_participated };
         let is_enough = |tally: &Tally<_>| tally.latest.is_some();
@@ -48,7 +46,31 @@ impl Thread {
             tally.read(doubtful, open, |_| false)?;
         }
         let Tally { latest, count, has_participated, .. } = tally;
-        Ok(latest.map(|latest| Self { latest, count, has_participated }))
+        let Some(last_to_come) = latest else { return Ok(None) };
+        let latest = last_in_history(reader, root.hash(), last_to_come)?;
+        Ok(Some(Self { latest, count, has_participated }))
+    }
+}
+
+/// Rows only ever move back, so the reply that came last is the latest unless it has been moved.
+fn last_in_history(
+    reader: &impl Reader,
+    root: EventHash,
+    last_to_come: LogEntry,
+) -> Result<LogEntry> {
+    let row = last_to_come.log_index;
+    let mut span = Span::until(row.next());
+    if reader.view().history_index(row, span.as_of)? == HistoryIndex::of(row) {
+        return Ok(last_to_come);
+    }
+    let rel_type = Some(THREAD.to_owned());
+    let replies = Children { parent: root, rel_type, event_type: None, recurse: false };
+    loop {
+        let Page { mut items, next } = replies.page(reader, &span, Direction::Backward, 1)?;
+        match (items.pop(), next) {
+            (None, Some(next)) => span.places.end = next,
+            (latest, _) => return Ok(latest.unwrap_or(last_to_come)),
+        }
     }
 }
 
@@ -91,12 +113,12 @@ impl<R: Reader> Tally<'_, R> {
     }
 }
 
-/// The roots that only a peer can give us, of the replies that [`threads`] would read before `end`. Each
+/// The roots that only a peer can give us, of the replies that [`threads`] would read in `span`. Each
 /// comes with its last such reply, the latest first.
-pub fn unfetched_roots(view: &View, end: LogIndex) -> Result<Vec<(LogIndex, OwnedEventId)>> {
+pub fn unfetched_roots(view: &View, span: &Span) -> Result<Vec<(HistoryIndex, OwnedEventId)>> {
     let (mut seen, mut roots) = (HashSet::new(), Vec::new());
     if view.latest_gap()?.is_some() && view.has_excerpts() {
-        for (place, root) in view.store().thread_replies(view.number(), end, RELATION_ROWS)? {
+        for (place, root) in view.store().thread_replies(view.number(), span, RELATION_ROWS)? {
             if seen.insert(root) && view.may_be_unfetched(&root.event_id())? {
                 roots.push((place, root.event_id()));
             }
@@ -105,26 +127,29 @@ pub fn unfetched_roots(view: &View, end: LogIndex) -> Result<Vec<(LogIndex, Owne
     Ok(roots)
 }
 
-/// The roots of up to `limit` threads whose latest reply is in `range`, the latest first.
+/// The roots of up to `limit` threads whose latest reply is in `span`, the latest first.
+/// The page ends before the reply at `stop`.
 pub fn threads(
     reader: &impl Reader,
-    range: Range<LogIndex>,
+    span: &Span,
+    stop: Option<HistoryIndex>,
     limit: usize,
     is_wanted: impl Fn(&Thread) -> bool,
 ) -> Result<Page<Arc<Event>>> {
     let view = reader.view();
-    let replies = view.store().thread_replies(view.number(), range.end, RELATION_ROWS)?;
+    let replies = view.store().thread_replies(view.number(), span, RELATION_ROWS)?;
     let next = replies.get(RELATION_ROWS - 1).map(|&(place, _)| place);
     let (mut items, mut known) = (Vec::new(), HashMap::new());
     for (place, root) in replies {
-        let is_spent = known.len() == limit + UNFIT_EVENTS || place < range.start;
+        let is_spent = known.len() == limit + UNFIT_EVENTS || Some(place) <= stop;
         let thread = match known.entry(root) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(_) if is_spent => return Ok(Page { items, next: Some(place.next()) }),
             Entry::Vacant(new) => new.insert(find(reader, root)?.filter(|(_, it)| is_wanted(it))),
         };
         // A thread is listed at its latest reply, and so on exactly one page.
-        if let Some((root, _)) = thread.take_if(|(_, thread)| thread.latest.log_index == place) {
+        if let Some((root, _)) = thread.take_if(|(_, thread)| thread.latest.log_index == place.row)
+        {
             if items.len() == limit {
                 return Ok(Page { items, next: Some(place.next()) });
             }

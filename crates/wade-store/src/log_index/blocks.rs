@@ -25,16 +25,20 @@ impl Store {
         self.rows(sql, params![room, numbers.start, numbers.end]).map(summaries)
     }
 
-    /// The blocks with an event from `time` or before, those that reach latest first.
+    /// The blocks with an event from `time` or before, those that reach latest first. `first` has the
+    /// `latest` and the `number` of the one to begin with.
     pub fn blocks_until(
         &self,
         room: RoomNumber,
         time: u64,
+        first: Option<(u64, u64)>,
         limit: usize,
     ) -> Result<Vec<BlockSummary>> {
         let sql = "SELECT number, earliest, latest, words FROM log_blocks
-                   WHERE room = ?1 AND earliest <= ?2 ORDER BY latest DESC LIMIT ?3";
-        self.rows(sql, params![room, time, limit as u64]).map(summaries)
+                   WHERE room = ?1 AND earliest <= ?2 AND latest <= ?3 AND (latest < ?3 OR number <= ?4)
+                   ORDER BY latest DESC, number DESC LIMIT ?5";
+        let (latest, number) = first.unwrap_or((u64::MAX, u64::MAX));
+        self.rows(sql, params![room, time, latest, number, limit as u64]).map(summaries)
     }
 
     /// The blocks with an event from `time` or after, those that end soonest first.

@@ -2,13 +2,18 @@
 
 mod blocks;
 mod mentions;
+mod ordered_relations;
 mod relations;
 
 use std::{collections::BTreeMap, ops::Range};
 
 use wade_graph::EventHash;
 
-pub use self::{blocks::BlockSummary, relations::RelationRow};
+pub use self::{
+    blocks::BlockSummary,
+    ordered_relations::{Generations, Span},
+    relations::RelationRow,
+};
 use crate::{
     Batch, Result, Store, StreamPosition,
     rooms::{LogIndex, RoomNumber},

@@ -2,7 +2,6 @@
 
 use std::{collections::HashSet, ops::Range};
 
-use ruma::{UserId, api::Direction};
 use wade_graph::EventHash;
 
 use crate::{
@@ -35,69 +34,19 @@ impl Store {
         rows.map(|row| Row::read(row).map(|(parent,)| parent)).collect()
     }
 
-    /// The children of `parent`, of one type or of all, from one end of `range`.
-    pub fn children(
+    /// The replies to `root` in `range`, the last row first.
+    pub fn replies(
         &self,
         room: RoomNumber,
-        parent: EventHash,
-        rel_type: Option<&str>,
+        root: EventHash,
         range: Range<LogIndex>,
-        direction: Direction,
-        limit: usize,
-    ) -> Result<Vec<RelationRow>> {
-        let sql = match direction {
-            Direction::Forward => {
-                "SELECT parent, log_index, child, sender, was_hidden FROM relations
-                 WHERE room = ?1 AND parent = ?2 AND log_index >= ?3 AND log_index < ?4
-                 AND (?5 = '' OR rel_type = ?5) ORDER BY log_index LIMIT ?6"
-            }
-            Direction::Backward => {
-                "SELECT parent, log_index, child, sender, was_hidden FROM relations
-                 WHERE room = ?1 AND parent = ?2 AND log_index >= ?3 AND log_index < ?4
-                 AND (?5 = '' OR rel_type = ?5) ORDER BY log_index DESC LIMIT ?6"
-            }
-        };
-        let rel_type = Key(rel_type.unwrap_or_default());
-        let params = params![room, parent, range.start, range.end, rel_type, limit as u64];
-        self.rows(sql, params).map(relation_rows)
-    }
-
-    /// One user's children of `parent` of one type, the last first.
-    pub fn children_by(
-        &self,
-        room: RoomNumber,
-        parent: EventHash,
-        rel_type: &str,
-        sender: &UserId,
         limit: usize,
     ) -> Result<Vec<RelationRow>> {
         let sql = "SELECT parent, log_index, child, sender, was_hidden FROM relations
-                   WHERE room = ?1 AND parent = ?2 AND rel_type = ?3 AND sender = ?4
-                   ORDER BY log_index DESC LIMIT ?5";
-        let params = params![room, parent, Key(rel_type), Key(sender.as_str()), limit as u64];
+                   WHERE room = ?1 AND parent = ?2 AND log_index >= ?3 AND log_index < ?4
+                   AND rel_type = ?5 ORDER BY log_index DESC LIMIT ?6";
+        let params = params![room, root, range.start, range.end, "m.thread", limit as u64];
         self.rows(sql, params).map(relation_rows)
-    }
-
-    /// Where the grandchildren and great-grandchildren of `parent` are, in no order. Up to `limit`
-    /// are followed in each generation.
-    pub fn indirect_children(
-        &self,
-        room: RoomNumber,
-        parent: EventHash,
-        limit: usize,
-    ) -> Result<Vec<LogIndex>> {
-        let sql = "WITH one AS (
-                       SELECT child FROM relations WHERE room = ?1 AND parent = ?2
-                       ORDER BY log_index DESC LIMIT ?3
-                   ), two AS (
-                       SELECT child, log_index FROM relations
-                       WHERE room = ?1 AND parent IN (SELECT child FROM one) LIMIT ?3
-                   ), three AS (
-                       SELECT log_index FROM relations
-                       WHERE room = ?1 AND parent IN (SELECT child FROM two) LIMIT ?3
-                   )
-                   SELECT log_index FROM two UNION SELECT log_index FROM three";
-        self.values(sql, params![room, parent, limit as u64])
     }
 
     /// How many replies to `root` each user has in `range`, without the [doubtful](Self::doubtful_replies) ones.
@@ -128,19 +77,6 @@ impl Store {
                    AND (was_hidden <> 0 OR EXISTS (SELECT 1 FROM redactions WHERE target = child))
                    ORDER BY log_index DESC LIMIT ?5";
         self.rows(sql, params![room, root, range.start, range.end, limit as u64]).map(relation_rows)
-    }
-
-    /// The replies in all threads that come before `end`, the last first, each with its root.
-    pub fn thread_replies(
-        &self,
-        room: RoomNumber,
-        end: LogIndex,
-        limit: usize,
-    ) -> Result<Vec<(LogIndex, EventHash)>> {
-        let sql = "SELECT log_index, parent FROM relations
-                   WHERE room = ?1 AND rel_type = 'm.thread' AND log_index < ?2
-                   ORDER BY log_index DESC LIMIT ?3";
-        self.rows(sql, params![room, end, limit as u64])
     }
 }
 

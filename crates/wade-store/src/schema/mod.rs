@@ -72,6 +72,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("logins.sql"),
     include_str!("delayed_devices.sql"),
     include_str!("sent_joins.sql"),
+    include_str!("transaction_scopes.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

@@ -99,34 +99,22 @@ known_issues! { everyday_use:
         => "a running bridge got",
     a_bridge_is_not_given_what_was_redacted_during_its_outage
         => "s after the redaction the bridge came back and was given",
-    a_bridge_is_told_of_a_returning_users_new_device
-        => "no transaction names Bob as",
     a_refused_item_keeps_back_no_event_of_an_outage
         => "s after it was back and had pinged",
     a_list_does_not_narrow_the_state_that_a_subscription_asks_for
         => "a subscription to all the state of a room of three has the members",
-    a_long_nickname_does_not_stop_a_rooms_threads_on_postgresql
-        => "thread and /relations",
     a_long_profile_in_cyrillic_can_be_fetched
         => "asking for the profile/displayname gave",
     a_progressive_photograph_of_24_megapixels_gets_a_thumbnail
         => "the thumbnail gave",
-    a_search_of_many_rooms_reaches_the_older_matches
-        => "the search ends with",
     an_alias_follows_an_upgrade_despite_a_restart
         => "a minute after the restart the alias and the directory still lead to the old room",
     sliding_sync_gives_sticky_events_if_asked_later
         => "no answer has the room",
-    a_kicked_users_element_encrypts_for_the_right_members
-        => "unable to decrypt",
-    synapses_users_stop_encrypting_for_devices_that_were_logged_out
-        => "s client still has",
     a_message_after_synapses_purge_arrives
         => "four minutes after the link is back Sam",
     a_room_gets_full_state_though_its_synapse_resident_leaves
         => "both servers are up",
-    a_denied_servers_words_reach_no_user
-        => "spam as a reason",
     a_user_who_blocks_invites_gets_server_notices
         => "the command said",
     redacting_a_user_reaches_what_nobody_has_scrolled_to
@@ -153,12 +141,6 @@ known_issues! { everyday_use:
         => "Ada had had the messages",
     one_large_file_does_not_take_the_cache_over_its_size
         => "a cache of",
-    a_banned_user_finds_no_later_message_by_search
-        => "Bob reads a message from after his ban by",
-    a_knocker_cannot_read_the_new_topic_of_a_closed_room
-        => "who was never let in",
-    a_late_reply_takes_its_place_in_its_thread
-        => "the thread reads",
     a_message_beside_a_join_that_lost_is_shown_after_a_rejoin
         => "rooms six whole scrolls lacked the message",
     scrolling_forward_from_a_link_has_both_sides_of_a_fork
@@ -240,6 +222,10 @@ fixed! { joins:
 }
 
 fixed! { reading:
+    pages_of_threads_follow_history_after_a_late_branch,
+    a_late_reply_takes_its_place_in_its_thread,
+    a_knocker_cannot_read_the_new_topic_of_a_closed_room,
+    a_banned_user_finds_no_later_message_by_search,
     a_banned_user_cannot_read_the_reasons_of_later_redactions,
     a_newcomers_history_has_its_residents_absence,
     a_sticky_events_context_shows_no_hidden_past,
@@ -295,6 +281,7 @@ fixed! { notifications:
 }
 
 fixed! { moderation:
+    a_denied_servers_words_reach_no_user,
     a_delayed_leave_cannot_reject_a_server_notice,
     a_denied_servers_invite_reaches_no_bridge,
     a_half_refused_admin_change_is_logged,
@@ -314,16 +301,24 @@ fixed! { invites:
 }
 
 fixed! { encryption:
+    a_lazy_client_that_returns_learns_of_every_changed_member,
+    synapses_users_stop_encrypting_for_devices_that_were_logged_out,
+    a_kicked_users_element_encrypts_for_the_right_members,
     an_invitees_new_device_is_announced,
     an_upgrade_keeps_encryption_on_after_a_redaction,
 }
 
 fixed! { clients:
+    false_dates_hide_no_match_from_a_search,
+    no_long_text_or_nul_breaks_wade_on_postgresql,
+    a_search_of_many_rooms_reaches_the_older_matches,
+    a_long_nickname_does_not_stop_a_rooms_threads_on_postgresql,
     a_new_login_under_an_old_device_id_loses_no_message,
     delayed_events_go_out_in_order_after_a_restart,
 }
 
 fixed! { bridges:
+    a_bridge_is_told_of_a_returning_users_new_device,
     new_users_join_the_first_rooms_despite_double_puppeting,
     no_transaction_id_is_used_again_after_a_clock_was_corrected,
 }

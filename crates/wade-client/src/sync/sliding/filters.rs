@@ -100,8 +100,9 @@ impl<'f> RoomFacts<'f> {
     pub(super) fn is_direct(&self, id: &RoomId) -> Result<bool> {
         let direct = get_or_read(&self.direct, || {
             let content = self.store.account_data(self.user, None, "m.direct")?;
-            let by_user: BTreeMap<String, Vec<String>> = parse_or_default(content.as_deref());
-            Ok(by_user.into_values().flatten().collect())
+            let by_user: BTreeMap<String, serde_json::Value> = parse_or_default(content.as_deref());
+            let rooms = by_user.values().filter_map(|rooms| rooms.as_array()).flatten();
+            Ok(rooms.filter_map(|room| room.as_str().map(str::to_owned)).collect())
         });
         Ok(direct?.contains(id.as_str()))
     }

@@ -26,6 +26,7 @@ impl View {
         if !self.is_for_clients(event)? {
             return Ok(false);
         }
+        let came_after_stay = entry.log_index >= joined_until;
         let seal = self.status.seals.on(event);
         let Some(joined_until) = self.joined_until_under(seal, user, joined_until)? else {
             return Ok(false);
@@ -49,7 +50,11 @@ impl View {
         {
             return Ok(true);
         }
-        let before = state.known_membership(self, user)?;
+        let mut before = state.known_membership(self, user)?;
+        // Its sender had not heard that the user was gone, but we had.
+        if came_after_stay && !is_about_user && event.sender() != user {
+            before.take_if(|membership| *membership == Membership::Join);
+        }
         // Users see how they came and went, whichever side of the event they were in the room on.
         let ends_invite = before == Some(Membership::Invite) || before == Some(Membership::Knock);
         let shows_after = visibility.min(HistoryVisibility::Invited).shows_to(event.membership());

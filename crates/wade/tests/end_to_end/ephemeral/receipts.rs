@@ -273,3 +273,19 @@ async fn a_server_with_very_many_omitted_readers_is_still_heard() {
     assert!(status != 429, "known issue: very many omitted readers hold up their server's queue");
     assert_eq!(status, 200);
 }
+
+#[tokio::test]
+async fn a_receipt_is_refused_for_a_thread_that_no_event_of_the_room_begins_or_continues() {
+    let server = World::new().wade().await;
+    let ada = server.user("ada").await;
+    let room = ada.create_public_room().await;
+    let (said, root) = (ada.say(&room, "Hello").await, format!("${}", "A".repeat(43)));
+    for invented in [&root, "$short"] {
+        let body = json!({ "thread_id": invented });
+        ada.reads(&room, "m.read", &said, body).await.refused(400, "M_INVALID_PARAM");
+    }
+
+    let relation = json!({ "rel_type": "m.thread", "event_id": root });
+    let reply = ada.send(&room, "m.room.message", json!({ "m.relates_to": relation })).await;
+    ada.reads(&room, "m.read", &reply, json!({ "thread_id": root })).await.ok();
+}

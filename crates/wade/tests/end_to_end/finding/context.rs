@@ -106,3 +106,55 @@ async fn a_date_between_the_last_message_and_a_fresh_join_leads_back_to_that_mes
 
     assert_eq!(jump(&bob, room, time + 1, "b").await.text("event_id"), id);
 }
+
+#[tokio::test]
+async fn the_context_of_a_refused_knock_has_no_state_that_its_user_could_not_see() {
+    let server = World::new().wade().await;
+    let (ada, room) = &public_room(&server).await;
+    let bob = server.user("bob").await;
+    let only_members = json!({ "history_visibility": "joined" });
+    ada.set_state(room, "m.room.history_visibility", only_members).await;
+    ada.set_state(room, "m.room.join_rules", json!({ "join_rule": "knock" })).await;
+    bob.post(&format!("/knock/{room}"), json!({})).await.ok();
+    ada.set_topic(room, "A secret").await;
+    ada.act(room, "kick", &bob).await.ok();
+    let refusal = ada.state(room).await[&("m.room.member".into(), bob.id.clone())].clone();
+    for topic in ["", "Welcome"] {
+        ada.set_topic(room, topic).await;
+    }
+    ada.act(room, "invite", &bob).await.ok();
+    bob.join(room, server.name()).await;
+
+    for limit in [0, 1, 10] {
+        let path = format!("/rooms/{room}/context/{}?limit={limit}", escape(&refusal));
+        let context = bob.get(&path).await.ok().to_string();
+        assert!(!context.contains("A secret"), "{context}");
+    }
+}
+
+#[tokio::test]
+async fn no_list_of_state_has_the_reason_of_a_redaction_that_its_reader_may_not_see() {
+    let server = World::new().wade().await;
+    let (ada, room) = &public_room(&server).await;
+    let bob = server.user("bob").await;
+    bob.join(room, server.name()).await;
+    let join = ada.state(room).await[&("m.room.member".into(), bob.id.clone())].clone();
+    let said = bob.say(room, "Hello").await;
+    ada.act(room, "ban", &bob).await.ok();
+    let reason = json!({ "reason": "Cy has reported him" });
+    ada.put(&format!("/rooms/{room}/redact/{}/1", escape(&join)), reason).await.ok();
+
+    let lazy = escape(r#"{"lazy_load_members":true}"#);
+    for path in [
+        format!("/rooms/{room}/state"),
+        format!("/rooms/{room}/members"),
+        format!("/rooms/{room}/initialSync"),
+        format!("/rooms/{room}/context/{}?limit=0", escape(&said)),
+        format!("/rooms/{room}/messages?dir=b&filter={lazy}"),
+        format!("/sync?filter={}", escape(r#"{"room":{"timeline":{"limit":1}}}"#)),
+    ] {
+        assert!(!bob.get(&path).await.ok().to_string().contains("reported"), "{path}");
+    }
+    let hers = ada.get(&format!("/rooms/{room}/context/{}?limit=0", escape(&said))).await.ok();
+    assert!(hers["state"].to_string().contains("reported"));
+}

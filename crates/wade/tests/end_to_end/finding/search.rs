@@ -1,6 +1,6 @@
 use serde_json::{Value, json};
 
-use super::{chatter, ignore, redact};
+use super::{chatter, ignore, redact, related, v1};
 use crate::{
     harness::{User, World, texts},
     joining::public_room,
@@ -102,4 +102,41 @@ async fn a_search_finds_only_what_the_user_could_scroll_to() {
     assert_eq!(bodies(&bob, "word").await, ["Word for all"]);
     bob.post(&format!("/rooms/{room}/forget"), json!({})).await.ok();
     assert!(bodies(&bob, "word").await.is_empty());
+}
+
+#[tokio::test]
+async fn pages_by_rank_give_each_match_once_though_more_are_sent_meanwhile() {
+    let server = World::new().wade().await;
+    let (ada, room) = &public_room(&server).await;
+    for text in ["Flux a", "Flux b c d", "Flux", "Flux e", "Flux f g"] {
+        ada.say(room, text).await;
+    }
+    let criteria = json!({ "search_term": "flux", "filter": { "limit": 2 } });
+    let mut page = search(ada, criteria.clone(), None).await;
+    let mut found = texts(&page["results"], "/result/content/body");
+    ada.say(room, "Flux is what came too late").await;
+    while let Some(token) = page["next_batch"].as_str() {
+        page = search(ada, criteria.clone(), Some(token)).await;
+        found.extend(texts(&page["results"], "/result/content/body"));
+    }
+    assert_eq!(found, ["Flux", "Flux e", "Flux a", "Flux f g", "Flux b c d"]);
+}
+
+#[tokio::test]
+async fn an_index_that_is_far_behind_shortens_no_search_and_no_list_of_threads() {
+    let server = World::on_postgres().wade().await;
+    let (ada, room) = &public_room(&server).await;
+    let (cluster, url) = server.postgres().unwrap();
+    cluster.sql(url, "ALTER TABLE log_blocks ADD CONSTRAINT stuck CHECK (false)").unwrap();
+    let root = ada.say(room, "Flux").await;
+    for _ in 0..9 {
+        chatter(ada, room).await;
+    }
+    ada.send(room, "m.room.message", related("Reply", "m.thread", &root)).await;
+
+    assert_eq!(bodies(ada, "flux").await, ["Flux"]);
+    assert_ne!(ada.get(&v1(room, "threads")).await.status, 200);
+
+    cluster.sql(url, "ALTER TABLE log_blocks DROP CONSTRAINT stuck").unwrap();
+    assert_eq!(texts(&ada.get(&v1(room, "threads")).await.ok()["chunk"], "/event_id"), [root]);
 }

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::{Answer, Server, User, World, eventually};
+use crate::harness::{Answer, PASSWORD, Server, User, World, eventually};
 
 const HOUR: u64 = 3_600_000;
 const DELAYED: &str = "/_matrix/client/v1/delayed_events";
@@ -171,4 +171,21 @@ async fn a_delayed_event_that_has_been_sent_keeps_no_copy_of_its_content() {
 
     assert_eq!(once_finalised(&ada, &id).await["content"], json!({}));
     assert_eq!(bob.history(&room).await, ["Secret"]);
+}
+
+#[tokio::test]
+async fn a_transaction_id_lasts_as_long_as_its_device_and_is_free_for_a_later_one_of_that_name() {
+    let (server, ada, bob, room) = scene().await;
+    let login = json!({ "type": "m.login.password", "user": ada.id, "password": PASSWORD, "device_id": "BOT" });
+    let log_in = async || {
+        User::from_login(&server.client(), server.client().post("/login", login.clone()).await)
+    };
+    for _ in 0..2 {
+        let id = schedule(&log_in().await, &room, "Alarm", 1).await.text("delay_id");
+        let same_device = log_in().await;
+        assert_eq!(schedule(&same_device, &room, "Alarm", 1).await.text("delay_id"), id);
+        once_finalised(&same_device, &id).await;
+        same_device.post("/logout", json!({})).await.ok();
+    }
+    assert_eq!(bob.history(&room).await, ["Alarm", "Alarm"]);
 }

@@ -100,6 +100,14 @@ async fn check(world: &World, servers: &mut [Server; 2], gates: &[Gate; 2], memo
     gates.iter().for_each(Gate::release);
     let (ada, bob) = (user_of(&servers[0], ada), user_of(&servers[1], bob));
 
+    // A client that had no answer before the upgrade asks again.
+    for (from, to) in [(&ada, &bob), (&bob, &ada)] {
+        for number in ["2", "3"] {
+            let body = json!({ "messages": { &to.id: { &to.device_id: { "n": number } } } });
+            from.put(&format!("/sendToDevice/org.example.note/{number}"), body).await.ok();
+        }
+    }
+
     let has_said = async |user: &User, room, all: &[&str]| {
         let is_there = async || {
             let mut history = user.history(room).await;
@@ -119,9 +127,9 @@ async fn check(world: &World, servers: &mut [Server; 2], gates: &[Gate; 2], memo
         has_said(user, &partial_room, &["Provisional", "Undelivered"]).await;
         let has_notes = async || {
             let notes = texts(&user.sync(None).await["to_device"]["events"], "/content/n");
-            (notes.len() >= 3).then_some(notes)
+            (notes.len() >= 4).then_some(notes)
         };
-        assert_eq!(eventually("the EDUs have come", has_notes).await, ["0", "1", "2"]);
+        assert_eq!(eventually("the EDUs have come", has_notes).await, ["0", "1", "2", "3"]);
     }
 }
 
