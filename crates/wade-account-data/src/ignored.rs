@@ -6,10 +6,11 @@ use std::{
     sync::Arc,
 };
 
-use ruma::{UserId, events::GlobalAccountDataEventType};
+use ruma::{OwnedUserId, UserId, events::GlobalAccountDataEventType};
 use serde::{Deserialize, de::IgnoredAny};
+use serde_json::value::RawValue;
 use wade_graph::ServerAcl;
-use wade_store::{Result, Store};
+use wade_store::{Result, Store, accounts::NOTICES_LOCALPART};
 
 use crate::{invites::blocks_invites, parse_or_default};
 
@@ -18,6 +19,7 @@ use crate::{invites::blocks_invites, parse_or_default};
 pub struct IgnoredUsers {
     users: Arc<BTreeSet<String>>,
     blocks_invites: bool,
+    sender_of_notices: Option<OwnedUserId>,
     servers: Arc<ServerAcl>,
 }
 
@@ -29,21 +31,22 @@ impl PartialEq for IgnoredUsers {
 }
 
 impl IgnoredUsers {
-    /// This blocks. Nobody can ignore themselves.
+    /// This blocks. Nobody can ignore themselves, or their server's notices.
     pub fn read(store: &Store, user: &UserId, servers: Arc<ServerAcl>) -> Result<Self> {
-        #[derive(Default, Deserialize)]
-        struct Content {
-            ignored_users: BTreeMap<String, IgnoredAny>,
-        }
         let event_type = GlobalAccountDataEventType::IgnoredUserList.to_string();
-        let content: Content =
-            parse_or_default(store.account_data(user, None, &event_type)?.as_deref());
-        let others = content.ignored_users.into_keys().filter(|id| id != user.as_str());
+        let list = store.account_data(user, None, &event_type)?;
+        let users = listed(user, list.as_deref());
         Ok(Self {
-            users: Arc::new(others.collect()),
+            users,
             blocks_invites: blocks_invites(store, user)?,
+            sender_of_notices: sender_of_notices(user),
             servers,
         })
+    }
+
+    /// As it would be with `list` for the content of the user's `m.ignored_user_list`.
+    pub fn with_list(&self, user: &UserId, list: Option<&RawValue>) -> Self {
+        Self { users: listed(user, list), ..self.clone() }
     }
 
     pub fn contains(&self, user: &UserId) -> bool {
@@ -51,11 +54,27 @@ impl IgnoredUsers {
     }
 
     pub fn hides_invites_from(&self, user: &UserId) -> bool {
-        self.blocks_invites || self.contains(user)
+        self.blocks_invites && self.sender_of_notices.as_deref() != Some(user)
+            || self.contains(user)
     }
 
     /// Roughly the bytes of memory that it holds.
     pub fn weight(&self) -> usize {
         self.users.iter().map(|id| id.len() + size_of::<String>()).sum()
     }
+}
+
+fn listed(user: &UserId, list: Option<&RawValue>) -> Arc<BTreeSet<String>> {
+    #[derive(Default, Deserialize)]
+    struct Content {
+        ignored_users: BTreeMap<String, IgnoredAny>,
+    }
+    let Content { ignored_users } = parse_or_default(list);
+    let notices = sender_of_notices(user);
+    let exempt = [Some(user), notices.as_deref()].map(|it| it.map(UserId::as_str));
+    Arc::new(ignored_users.into_keys().filter(|id| !exempt.contains(&Some(id))).collect())
+}
+
+fn sender_of_notices(user: &UserId) -> Option<OwnedUserId> {
+    UserId::parse_with_server_name(NOTICES_LOCALPART, user.server_name()).ok()
 }

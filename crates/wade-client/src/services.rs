@@ -21,7 +21,7 @@ use wade_store::Store;
 use crate::{
     account::{
         Applications, AppserviceUsers, Closing, EmailLinks, Entrance, Nonces, Reauthentication,
-        Visits, email_pages,
+        Repeats, Visits, email_pages,
     },
     appservices,
     filters::Filters,
@@ -30,7 +30,7 @@ use crate::{
     profile::Profiles,
     rate_limit::Limiters,
     rooms::{
-        Aliases, Invites, Memberships, Notices, Scheduler, StateWait, Successors,
+        Aliases, Invites, Memberships, Notices, ProfileAnnouncer, Scheduler, StateWait, Successors,
         UpgradesElsewhere, first_rooms::FirstRooms, search::Searches,
     },
     settings::{Settings, WebClients},
@@ -80,6 +80,7 @@ wade_http::services! {
         receipts: Receipts,
         registration_tokens: RegistrationTokens,
         remote: Remote,
+        repeats: Repeats,
         rooms: Rooms,
         scheduler: Scheduler,
         searches: Searches,
@@ -163,12 +164,14 @@ impl Services {
             encryption.device_lists.clone(),
             settings.access_token_lifetime,
         );
+        let announcer = ProfileAnnouncer::start(store.clone(), rooms.clone());
         let memberships = Memberships::new(
             store.clone(),
             rooms.clone(),
             remote.clone(),
             lookups.clone(),
             state_wait,
+            announcer.clone(),
         );
         let first_rooms = FirstRooms {
             chosen: settings.first_rooms.clone(),
@@ -179,12 +182,22 @@ impl Services {
             "joining first rooms",
             first_rooms.join_each(accounts.newcomers()),
         );
+        let closing = Closing {
+            accounts: accounts.clone(),
+            memberships: memberships.clone(),
+            rooms: rooms.clone(),
+            sessions: sessions.clone(),
+            store: store.clone(),
+            unfinished: Arc::default(),
+        };
+        wade_tasks::spawn_service("leaving for closed accounts", closing.clone().finish_leaving());
         let entrance = Entrance {
             accounts: accounts.clone(),
             limiters: limiters.clone(),
             passwords: settings.passwords,
             sessions: sessions.clone(),
         };
+        wade_tasks::spawn_worker("folding addresses", Emails(store.clone()).fold_stored());
         let validations = settings.mailer.clone().map(|mailer| {
             Validations::new(mailer, us.clone(), settings.url_of(email_pages::CONFIRM_PATH))
         });
@@ -223,12 +236,7 @@ impl Services {
                 receipts: receipts.clone(),
                 typing: typing.clone(),
             },
-            closing: Closing {
-                accounts: accounts.clone(),
-                memberships: memberships.clone(),
-                rooms: rooms.clone(),
-                sessions: sessions.clone(),
-            },
+            closing,
             sessions,
             device_lists: encryption.device_lists,
             to_device: encryption.to_device,
@@ -267,13 +275,14 @@ impl Services {
             memberships,
             applications: Arc::default(),
             nonces: Arc::default(),
+            repeats: Repeats::default(),
             state_wait,
             notifications,
             poller,
             presence,
             pushers,
             receipts,
-            profiles: Profiles::new(us.clone(), store.clone(), lookups),
+            profiles: Profiles::new(us.clone(), store.clone(), lookups, announcer),
             remote,
             rooms,
             searches: Searches::new(&store),

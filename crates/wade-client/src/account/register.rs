@@ -117,7 +117,8 @@ pub(crate) async fn register(
     request.device_id.as_deref().map(check_device_id).transpose()?;
     if request.login_type == Some(LoginType::ApplicationService) {
         let user_id = appservice_users.register(&raw).await?;
-        return welcome(&sessions, user_id, address, request).await.map(Interactive::Done);
+        let by = Some(appservice_users.caller(&raw)?);
+        return welcome(&sessions, user_id, address, by, request).await.map(Interactive::Done);
     }
     let stage = settings.registration.stage()?;
     if request.kind != RegistrationKind::User {
@@ -126,7 +127,8 @@ pub(crate) async fn register(
     limiters.registrations.admit(&address)?;
     let session = applications.complete(&mut request)?;
     // Before the challenge, so that nobody passes it only to learn that the name is taken.
-    let user_id = accounts.available(&request.username.clone().unwrap_or_else(random_word)).await?;
+    let user_id =
+        accounts.available_to_anyone(&request.username.clone().unwrap_or_else(random_word)).await?;
     let password = request.password.clone();
     let admitted = match &request.auth {
         Some(auth) => settings.registration.admit(auth, &accounts, &tokens).await?,
@@ -141,7 +143,7 @@ pub(crate) async fn register(
         }
     }
     applications.end(session);
-    welcome(&sessions, user_id, address, request).await.map(Interactive::Done)
+    welcome(&sessions, user_id, address, None, request).await.map(Interactive::Done)
 }
 
 /// Logs a new user in, unless the request says not to.
@@ -149,6 +151,7 @@ async fn welcome(
     sessions: &Sessions,
     user_id: OwnedUserId,
     address: Address,
+    appservice: Option<String>,
     request: register::Request,
 ) -> Result<register::Response> {
     let mut response = register::Response::new(user_id);
@@ -158,6 +161,7 @@ async fn welcome(
             display_name: request.initial_device_display_name,
             wants_refresh_token: request.refresh_token,
             address: Some(address),
+            appservice,
         };
         let started = sessions.start(&response.user_id, new).await?;
         response.access_token = Some(started.tokens.access_token);
@@ -173,7 +177,7 @@ pub(crate) async fn availability(
     request: availability::Request,
 ) -> Result<availability::Response> {
     settings.registration.stage()?;
-    accounts.available(&request.username).await?;
+    accounts.available_to_anyone(&request.username).await?;
     Ok(availability::Response::new(true))
 }
 

@@ -24,8 +24,6 @@ pub struct UserDevices {
 struct Device {
     device_id: OwnedDeviceId,
     #[serde(skip_serializing_if = "Option::is_none")]
-    device_display_name: Option<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
     keys: Option<Signed>,
 }
 
@@ -38,7 +36,7 @@ impl IdentityKeys {
         let answer = move |store: &Store| {
             let mut answer = KeysAnswer::default();
             for (user, wanted) in local {
-                let keys = UserKeys::load(store, &user)?;
+                let keys = UserKeys::load_without_names(store, &user)?;
                 answer.add(user, keys, &wanted);
             }
             Ok(answer)
@@ -55,21 +53,17 @@ impl IdentityKeys {
         let answer = move |store: &Store| {
             // The version is read first. If the keys are newer, their announcement follows anyway.
             let stream_id = store.device_list_version(&user_id)?.version;
-            let mut keys = UserKeys::load(store, &user_id)?;
+            let mut keys = UserKeys::load_without_names(store, &user_id)?;
             let devices = store.devices(&user_id)?.into_iter().filter_map(|device| {
                 let keys = keys.devices.remove(&device.device_id)?;
-                Some(Device {
-                    device_id: device.device_id,
-                    device_display_name: device.display_name,
-                    keys: Some(keys),
-                })
+                Some(Device { device_id: device.device_id, keys: Some(keys) })
             });
             let mut devices = Vec::from_iter(devices);
             // Synapse tells its clients only of a list that has a device in it, so they would go on
             // encrypting for the last ones. It lists devices without keys itself, and shows none.
             if devices.is_empty() && stream_id > 0 && !is_stranger {
                 let device_id = NO_SUCH_DEVICE.into();
-                devices.push(Device { device_id, device_display_name: None, keys: None });
+                devices.push(Device { device_id, keys: None });
             }
             Ok(UserDevices {
                 user_id,

@@ -135,7 +135,7 @@ async fn an_index_that_is_far_behind_shortens_no_search_and_no_list_of_threads()
     ada.send(room, "m.room.message", related("Reply", "m.thread", &root)).await;
 
     assert_eq!(bodies(ada, "flux").await, ["Flux"]);
-    assert_ne!(ada.get(&v1(room, "threads")).await.status, 200);
+    assert!(ada.get(&v1(room, "threads")).await.status >= 500);
 
     cluster.sql(url, "ALTER TABLE log_blocks DROP CONSTRAINT stuck").unwrap();
     assert_eq!(texts(&ada.get(&v1(room, "threads")).await.ok()["chunk"], "/event_id"), [root]);
