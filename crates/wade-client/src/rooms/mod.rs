@@ -19,6 +19,7 @@ mod profile_announcer;
 pub(crate) mod relations;
 mod scheduler;
 pub(crate) mod search;
+mod search_pages;
 pub(crate) mod send;
 pub(crate) mod state;
 mod state_wait;

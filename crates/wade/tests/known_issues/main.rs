@@ -92,24 +92,6 @@ known_issues! { backlogs:
 }
 
 known_issues! { everyday_use:
-    a_bridge_is_told_of_a_returning_users_new_device
-        => "no transaction names Bob as",
-    a_long_nickname_does_not_stop_a_rooms_threads_on_postgresql
-        => "thread and /relations",
-    a_search_of_many_rooms_reaches_the_older_matches
-        => "the search ends with",
-    a_kicked_users_element_encrypts_for_the_right_members
-        => "unable to decrypt",
-    synapses_users_stop_encrypting_for_devices_that_were_logged_out
-        => "s client still has",
-    a_denied_servers_words_reach_no_user
-        => "spam as a reason",
-    a_banned_user_finds_no_later_message_by_search
-        => "Bob reads a message from after his ban by",
-    a_knocker_cannot_read_the_new_topic_of_a_closed_room
-        => "who was never let in",
-    a_late_reply_takes_its_place_in_its_thread
-        => "the thread reads",
     a_redacted_join_in_version_8_does_not_split_the_members
         => "s later the newcomer lacks the members",
 }
@@ -189,6 +171,10 @@ fixed! { joins:
 }
 
 fixed! { reading:
+    pages_of_threads_follow_history_after_a_late_branch,
+    a_late_reply_takes_its_place_in_its_thread,
+    a_knocker_cannot_read_the_new_topic_of_a_closed_room,
+    a_banned_user_finds_no_later_message_by_search,
     a_message_beside_a_join_that_lost_is_shown_after_a_rejoin,
     scrolling_forward_from_a_link_has_both_sides_of_a_fork,
     a_banned_user_cannot_read_the_reasons_of_later_redactions,
@@ -273,6 +259,7 @@ fixed! { notifications:
 }
 
 fixed! { moderation:
+    a_denied_servers_words_reach_no_user,
     redacting_a_user_reaches_what_nobody_has_scrolled_to,
     a_user_who_blocks_invites_gets_server_notices,
     a_delayed_leave_cannot_reject_a_server_notice,
@@ -297,6 +284,9 @@ fixed! { invites:
 }
 
 fixed! { encryption:
+    a_lazy_client_that_returns_learns_of_every_changed_member,
+    synapses_users_stop_encrypting_for_devices_that_were_logged_out,
+    a_kicked_users_element_encrypts_for_the_right_members,
     an_invitees_new_device_is_announced,
     an_upgrade_keeps_encryption_on_after_a_redaction,
 }
@@ -306,6 +296,10 @@ fixed! { clients:
     presence_denies_no_shared_room_during_partial_state,
     a_restart_leaves_nobody_online_for_good,
     a_join_exchanges_presence,
+    false_dates_hide_no_match_from_a_search,
+    no_long_text_or_nul_breaks_wade_on_postgresql,
+    a_search_of_many_rooms_reaches_the_older_matches,
+    a_long_nickname_does_not_stop_a_rooms_threads_on_postgresql,
     a_list_does_not_narrow_the_state_that_a_subscription_asks_for,
     a_long_profile_in_cyrillic_can_be_fetched,
     a_progressive_photograph_of_24_megapixels_gets_a_thumbnail,
@@ -316,6 +310,7 @@ fixed! { clients:
 }
 
 fixed! { bridges:
+    a_bridge_is_told_of_a_returning_users_new_device,
     a_bridge_can_count_its_one_time_keys,
     a_bridge_gets_a_kick_before_the_invite_that_follows_it,
     a_bridge_is_not_given_what_was_redacted_during_its_outage,
