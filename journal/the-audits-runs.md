@@ -67,9 +67,9 @@ Seventeen stories were played once each, with a patience of 180 s, on an overloa
 | `lost-disks` | `device-news`, and a wait | An acknowledged [update was lost with the disk](device-lists.md#the-choice). Mended. |
 | `forgery` | `descends` | A spare join [passed for the user's last event](rejoining.md). Mended. |
 | `crashes`, `outage` | `scroll-order` | [Two causes](the-order-of-history.md) fit them, and are mended. Each story then kept every promise once. |
-| `proxies` | `scroll-order` | A first scroll had its user's ban before 16 of that ban's ancestors. Not traced. |
-| `rewinds` | `join-let-in`, and waits | The clock was three hours back, and a second user rejoined under partial state. That state omitted their leave, so the join was dated before the leave, and lost to it. Their next try, 4 s later, succeeded. Open. |
-| `everything` | `shown`, and a wait | After a partition one server soft-failed a join and its user's message, while a change of the join rule from an old fork counted. We took that for P1. But nobody removed that user, their join loses to no single branch beside it, and they were joined in the end, so the message should have come back. Not traced. |
+| `proxies` | `scroll-order` | A first scroll had its user's ban before 16 of that ban's ancestors. [No stored path led to them](the-order-of-history.md). Mended. |
+| `rewinds` | `join-let-in`, and waits | The clock was three hours back, and a second user rejoined under partial state. That state omitted their leave, so the join was dated before the leave, and lost to it. Their next try, 4 s later, succeeded. Mended in `ceb995f2`. |
+| `everything` | `shown`, and a wait | After a partition one server soft-failed a join and its user's message, while a change of the join rule from an old fork counted. We took that for P1. But nobody removed that user, their join loses to no single branch beside it, and they were joined in the end, so the message should have come back. Their [whole stay lay in a gap](what-was-hidden-stays-so.md#a-whole-stay-in-a-gap). Mended. |
 
 Earlier failures were played again, with the same patience.
 

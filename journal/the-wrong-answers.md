@@ -18,6 +18,7 @@ Mending them case by case had not lowered the rate at which new ones were found.
 Of the 101, 84 are fixed, 2 have become limits, 8 are partly open, and 7 are open or could not be reproduced.
 A row became a limit only after a reader who had not written the code confirmed two histories that look the same. That was refused for W7, W76, W77, W105 and W107,
 where more work or more patience would tell the histories apart. P1 to P12 are the [design's grounds](../docs/design.md#what-no-server-can-do).
+Many of those have since [become bugs again](bugs/checks-excused-fixable-bugs.md).
 
 | row | family | what happened | outcome | test |
 |---|---|---|---|---|
@@ -80,7 +81,7 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 | W88 | G | Such a client can be shown a postdated event twice. | Fixed | `a_postdated_event_that_comes_back_just_at_its_date_is_not_shown_twice` |
 | W89 | G | It keeps a member whose join counted only in the lost time. | Fixed | `a_member_whose_join_counted_only_in_the_lost_time_is_taken_from_the_client` |
 | W91 | X | A restart loses a withdrawal that a client of sliding sync is owed. | Fixed. A client that gives up its `pos` [starts afresh](sliding-sync.md#a-client-that-gives-up-its-pos) | `a_withdrawal_in_a_room_of_no_list_outlasts_a_restart` |
-| W93 | D | Our user's next message skips their last if a power event behind a gap crossed it. | Limit 7: [two histories](rejoining.md) | `our_message_that_a_hidden_power_event_may_follow_is_cited_only_once_that_is_seen_to_cross_it` |
+| W93 | D | Our user's next message skips their last if a power event behind a gap crossed it. | [Open](rejoining.md) | `our_user_follows_their_own_message_that_a_hidden_power_event_has_crossed` |
 | W94 | A | While a costly fork is resolved, a ban does not count and its target's messages are shown. | Fixed (bans; a kick can truly lose to a crossing join) | `a_ban_that_crosses_a_join_counts_at_once_though_the_crowd_is_costly_to_resolve` |
 | W95 | X | A kick that withdraws an invite can be in a sync twice. | Fixed | `an_earlier_invite_does_not_replace_the_kick_that_withdrew_a_later_one` |
 | W97 | C | After a private stay that ended under partial state, an invited user never sees a message that crossed their join (8300463). | Fixed | `a_message_whose_state_an_earlier_participation_guessed_is_shown_once_its_seal_is_lifted` |

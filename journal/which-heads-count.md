@@ -52,7 +52,7 @@ no other. That made 7 of 6,000 honest histories in the model end in disagreement
 ## Whether it still stands
 
 Yes, with one defect. If two servers put each other out during a partition, and no third that is in both states counts both sides, each sets the other's events aside for good.
-`two_servers_that_put_each_other_out_in_a_partition_each_keep_their_own_side` shows it.
+`two_servers_that_put_each_other_out_in_a_partition_end_with_one_state` shows it, and is expected to fail.
 
 We tried letting the lower user give way: a server was not outside if it had a moderator who had neither left nor been removed, and was not below whoever set the join rule. The two servers then agreed.
 But anybody whom the levels merely name could enter a closed room by old parents, and an upgrade copies the levels with every name in them. A banned user could reset the state too, if their server had such a name.

@@ -14,7 +14,7 @@ At first it could also bring back [the loser of a race](a-member-brought-back-th
 
 ## What is left
 
-Until the gap is filled or such a server is heard, the ban is undone (`a_stale_state_that_nobody_contradicts_counts_as_a_true_fork_would`). Only Wade servers show us a difference unasked.
+Until the gap is filled or such a server is heard, the ban is undone (`a_stale_state_undoes_no_ban_though_nobody_contradicts_it` is expected to fail). Only Wade servers show us a difference unasked.
 No word brings the ban back if it reached us after the stale state did, or while our state was partial.
 
 We tried never to keep a stale state, and always to take our own with the peer's additions. That keeps the ban. But it also keeps it if the fork is true and its first event is lost, and then every other server undoes it

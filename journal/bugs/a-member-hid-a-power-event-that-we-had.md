@@ -15,7 +15,7 @@ A member cannot keep a moderator's server from sending its own event.
 **What is left.** Until the power event comes, or if a gap or over 1,000 events lie between it and the head, we cannot tell whether it descends from the head. If it does, an event that cites both
 [puts members out](an-old-head-resets-the-state-across-a-gap.md) on every server, which is worse than a skipped message. We thought of asking which changes resolution would undo, and why.
 But a member can have a change of its own undone in each of those ways, and every such test spares some honest head that does harm.
-`our_message_that_a_hidden_power_event_may_follow_is_cited_only_once_that_is_seen_to_cross_it` shows it, and is expected to fail.
+`our_user_follows_their_own_message_that_a_hidden_power_event_has_crossed` shows it, and is expected to fail.
 
 **Why no rule can mend it.** We hold the head, the event after the gap, and the power event, whose parent we lack. Those are the very same events whether or not that parent descends from the head.
 In one case our next event must cite the head, and in the other it must not. Only the parent can tell, and it may be lost for good, so to wait for it would silence our users.

@@ -18,4 +18,4 @@ Queues that outgrow a tenth of the budget come on top too. With the setting, upl
 
 Somebody who is in twenty of a user's rooms can fill them all, under as many names of users and servers as they like. What we then hold is what twenty busy rooms would have left.
 A rule that spares the user's twenty-first room must do so there too, and then whichever room grew first keeps the disk, and the others have no history.
-Only our own users can add rooms, so each keeps at least its equal part of their share. `a_flood_in_a_users_own_rooms_lowers_the_share_of_their_others` is expected to fail.
+Only our own users can add rooms, so each keeps at least its equal part of their share. `a_flood_in_a_users_own_rooms_does_not_lower_the_share_of_their_others` is expected to fail.

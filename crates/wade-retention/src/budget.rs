@@ -247,10 +247,11 @@ mod tests {
         assert_ne!(choose(&rooms, 100_000_000, 200_000_000).unwrap().0, 0);
     }
 
-    /// Flooded rooms and busy ones are the same events, so this is one of the design's limits.
     #[test]
-    fn a_flood_in_a_users_own_rooms_lowers_the_share_of_their_others() {
+    #[should_panic(expected = "known issue: a flood in a user's other rooms lowers a room's share")]
+    fn a_flood_in_a_users_own_rooms_does_not_lower_the_share_of_their_others() {
         assert!(!pays_for_a_flood("@ada:home", 1));
-        assert!(pays_for_a_flood("@ada:home", 20));
+        let pays = pays_for_a_flood("@ada:home", 20);
+        assert!(!pays, "known issue: a flood in a user's other rooms lowers a room's share");
     }
 }

@@ -30,7 +30,6 @@ pub(crate) struct Liar {
     /// Chooses the lies, so that each is told the same way every time.
     seed: u64,
     victims: Vec<String>,
-    founder: String,
     lies_told: AtomicU64,
     /// When each victim was first told a lie.
     deceived: Mutex<BTreeMap<String, Duration>>,
@@ -46,17 +45,9 @@ enum Claim<'a> {
 }
 
 impl Liar {
-    pub(crate) fn new(name: &str, seed: u64, victims: Vec<String>, founder: &str) -> Self {
+    pub(crate) fn new(name: &str, seed: u64, victims: Vec<String>) -> Self {
         let (lies_told, deceived, invented) = Default::default();
-        Self {
-            name: name.to_owned(),
-            seed,
-            victims,
-            founder: founder.to_owned(),
-            lies_told,
-            deceived,
-            invented,
-        }
+        Self { name: name.to_owned(), seed, victims, lies_told, deceived, invented }
     }
 
     /// Whoever asks for the state at `event` is told the deepest of `past` in each slot.
@@ -93,8 +84,7 @@ impl Liar {
             let invented =
                 state_asked(&request).and_then(|id| self.invented.lock().get(&id).cloned());
             if let Some(answer) = invented {
-                // Every join names the liar, so it is a witness to all but the founder.
-                self.note_lie(origin_of(&request).filter(|it| *it != self.founder));
+                self.note_lie(origin_of(&request));
                 return Ok(Response::new(Full::from(answer.to_string())));
             }
             let (path, mut sender) = (request.uri().path().to_owned(), sender.lock().await);

@@ -117,14 +117,10 @@ impl Server {
 
     /// The same server, with a [`Liar`] between it and those of `peers` that run Wade's repair.
     /// What other homeservers make of a lie is their own affair.
-    pub(crate) fn lying_to(self, peers: &[Self], founder: &Self) -> Self {
+    pub(crate) fn lying_to(self, peers: &[Self]) -> Self {
         let victims = peers.iter().filter(|peer| peer.manner != Manner::Passive);
-        let liar = Liar::new(
-            &self.name,
-            rand::random(),
-            victims.map(|it| it.name.clone()).collect(),
-            &founder.name,
-        );
+        let liar =
+            Liar::new(&self.name, rand::random(), victims.map(|it| it.name.clone()).collect());
         Self { liar: Some(Arc::new(liar)), ..self }
     }
 

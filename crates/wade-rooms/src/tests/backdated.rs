@@ -389,7 +389,8 @@ fn a_true_message_beside_the_ban_and_our_join_is_shown() {
 }
 
 #[test]
-fn a_banned_users_old_messages_are_shown_once_a_lost_ancestor_of_our_join_may_lead_to_them() {
+#[should_panic(expected = "known issue: a lost ancestor lets backdated messages in")]
+fn a_banned_users_backdated_messages_stay_hidden_though_an_ancestor_of_our_join_is_lost() {
     let Story { model, mut server, backdated, .. } = story();
     backdated.iter().for_each(|id| server.push(&model, id));
     server.resync(&model);
@@ -398,7 +399,10 @@ fn a_banned_users_old_messages_are_shown_once_a_lost_ancestor_of_our_join_may_le
     server.engine.pass_lost_history(1).unwrap();
     scroll_back(&mut server, &model, 0);
 
-    assert_eq!(count_shown(&server, &backdated), backdated.len());
+    assert!(
+        count_shown(&server, &backdated) == 0,
+        "known issue: a lost ancestor lets backdated messages in"
+    );
 }
 
 #[test]

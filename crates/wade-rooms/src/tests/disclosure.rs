@@ -572,9 +572,10 @@ fn a_ban_that_partial_state_rejects_closes_the_messages_that_it_accepts() {
     assert!(!server.serves("far", &secret));
 }
 
-/// Only a witness or the whole history could show the ban, and neither need ever be had.
+/// The resident lives, so the room can be joined though we refuse.
 #[test]
-fn a_user_whose_ban_the_resident_hid_is_let_in_if_no_witness_answers() {
+#[should_panic(expected = "known issue: without a witness a hidden ban keeps nobody out")]
+fn a_user_whose_ban_the_resident_hid_is_not_let_in_though_no_witness_answers() {
     const EVE: &str = "@eve:far";
     let mut model = room();
     let ban = model.add(member(FOUNDER, EVE, "ban"));
@@ -585,16 +586,16 @@ fn a_user_whose_ban_the_resident_hid_is_let_in_if_no_witness_answers() {
     lie.retain(|_, id| *id != ban);
     server.supply_state_as(&model, &said, &lie);
     server.engine.stop_awaiting_witnesses();
-    assert!(server.engine.status().is_comparable());
 
     let join = server.engine.build(&member(EVE, EVE, "join"), MilliSecondsSinceUnixEpoch::now());
 
-    assert!(join.is_ok());
+    assert!(join.is_err(), "known issue: without a witness a hidden ban keeps nobody out");
 }
 
-/// To send only to members whom a witness has confirmed would silence every newcomer.
+/// The room is not open, and the witnesses have yet to be heard.
 #[test]
-fn a_server_whose_leave_the_resident_hid_is_given_our_own_users_messages() {
+#[should_panic(expected = "known issue: a resident passes off a server that has left as a member")]
+fn a_server_whose_leave_the_resident_hid_is_not_given_our_own_users_messages() {
     let mut model = room();
     model.add(visibility("joined"));
     let stale = model.current();
@@ -607,7 +608,10 @@ fn a_server_whose_leave_the_resident_hid_is_given_our_own_users_messages() {
 
     let said = ada_says(&mut model, &mut server);
 
-    assert!(server.serves("rogue", &said));
+    assert!(
+        !server.serves("rogue", &said),
+        "known issue: a resident passes off a server that has left as a member"
+    );
 }
 
 #[test]

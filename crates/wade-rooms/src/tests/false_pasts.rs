@@ -282,9 +282,10 @@ fn a_witness_takes_out_a_later_leave_that_is_beside_our_join_too() {
     assert!(!is_rejected(&server, &branch[0]));
 }
 
-/// It looks just like a true join that the resident has hidden.
+/// The states at the parents would tell it from a true join that the resident has hidden.
 #[test]
-fn a_witness_can_add_a_join_under_older_rules_to_the_state_at_our_join() {
+#[should_panic(expected = "known issue: a witness adds an event with old auth events")]
+fn a_witness_cannot_add_a_join_under_older_rules_to_the_state_at_our_join() {
     let mut model = room();
     let while_public = model.heads();
     model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
@@ -301,5 +302,8 @@ fn a_witness_can_add_a_join_under_older_rules_to_the_state_at_our_join() {
     });
 
     let state = server.whole(&model, server.engine.status().state.known());
-    assert!(state.values().any(|id| *id == backdated));
+    assert!(
+        state.values().all(|id| *id != backdated),
+        "known issue: a witness adds an event with old auth events"
+    );
 }

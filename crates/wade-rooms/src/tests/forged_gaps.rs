@@ -90,7 +90,8 @@ fn our_user_follows_their_own_message_that_a_power_event_is_seen_to_have_crossed
 }
 
 #[test]
-fn our_message_that_a_hidden_power_event_may_follow_is_cited_only_once_that_is_seen_to_cross_it() {
+#[should_panic(expected = "known issue: a message that a power event crossed is skipped")]
+fn our_user_follows_their_own_message_that_a_hidden_power_event_has_crossed() {
     let (mut server, mut model, fork) = with_a_postdated_name();
     let first = says(&mut server, &mut model, ADA);
     let [beside, closing] = close_beside(&mut model, &fork);
@@ -98,8 +99,11 @@ fn our_message_that_a_hidden_power_event_may_follow_is_cited_only_once_that_is_s
 
     let second = says(&mut server, &mut model, ADA);
 
-    assert!(!descends(&model, &second, &first));
     [&beside, &closing].into_iter().for_each(|id| server.push(&model, id));
     let third = says(&mut server, &mut model, ADA);
     assert!(descends(&model, &third, &first) && descends(&model, &third, &second));
+    assert!(
+        descends(&model, &second, &first),
+        "known issue: a message that a power event crossed is skipped"
+    );
 }

@@ -60,6 +60,26 @@ fn a_redaction_that_crosses_its_senders_demotion_is_void_unless_full_state_has_a
 }
 
 #[test]
+#[should_panic(expected = "known issue: the state's content depends on the order of arrival")]
+fn a_topics_redaction_that_crosses_its_senders_demotion_has_one_outcome_in_either_order() {
+    let [one, other] = [0, 1].map(|first| {
+        let mut model = room();
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        let fork = [model.add(super::model::topic(FOUNDER, "Lathes"))];
+        server.push(&model, &fork[0]);
+        let crossing = redact(&mut model, MALLORY, &fork[0]);
+        let mut order = [crossing, model.add_after(model.levels(FOUNDER, json!({})), &fork, &[])];
+
+        order.rotate_left(first);
+        order.iter().for_each(|id| server.push(&model, id));
+
+        is_redacted(&server, &fork[0])
+    });
+    assert_eq!(one, other, "known issue: the state's content depends on the order of arrival");
+}
+
+#[test]
 fn a_demotion_behind_a_gap_voids_no_redaction_though_it_proves_to_have_crossed_one() {
     let mut model = room();
     let mut server = ada_joins(&mut model);

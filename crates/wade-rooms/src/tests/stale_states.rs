@@ -254,14 +254,15 @@ fn once_its_gap_is_filled_no_member_brings_that_ban_back() {
     assert!(server.whole(&model, server.engine.status().state.known()) == model.current());
 }
 
-/// Until another server is heard, we have seen just what we would of a true fork.
 #[test]
-fn a_stale_state_that_nobody_contradicts_counts_as_a_true_fork_would() {
+#[should_panic(expected = "known issue: a stale state undoes a ban once its sender is demoted")]
+fn a_stale_state_undoes_no_ban_though_nobody_contradicts_it() {
     let scene = Scene::with_a_stale_state(RoomVersion::V11, Fork::Feigned);
 
-    let true_fork = Scene::with_a_stale_state(RoomVersion::V11, Fork::True).model;
-    assert_eq!(scene.model.numbers(&scene.state()), true_fork.numbers(&true_fork.current()));
-    assert!(scene.state() != scene.model.current(), "the withheld parent follows the ban");
+    assert!(
+        scene.state() == scene.model.current(),
+        "known issue: a stale state undoes a ban once its sender is demoted"
+    );
 }
 
 #[test]

@@ -59,6 +59,8 @@ fn play(name: &str) {
 }
 
 known_issues! { reviews:
+    a_delegate_blanks_a_message_for_good
+        => "plain servers keep the message without its content",
     a_silent_delegate_delays_a_message
         => "the message waited for the silent delegate",
     an_invite_waits_for_full_state
@@ -200,7 +202,6 @@ fixed! { interop:
 }
 
 fixed! { liars:
-    plain_servers_keep_the_redacted_copy_that_a_delegate_pushes,
     a_members_false_past_does_not_reject_our_join,
     a_liar_cannot_have_us_let_a_banned_user_in,
     a_liar_cannot_have_us_open_history_to_a_newcomer,

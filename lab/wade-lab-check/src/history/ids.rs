@@ -30,6 +30,13 @@ impl Id {
             .unwrap_or_else(|| Self::from_hash(Sha256::new_with_prefix(name)))
     }
 
+    /// The name of this event with `content`, which tells it from a stripped copy.
+    #[must_use]
+    pub fn with_content(self, mut content: serde_json::Value) -> Self {
+        content.sort_all_objects();
+        Self::from_hash(Sha256::new_with_prefix(format!("{self}{content}")))
+    }
+
     /// The name of a set, given in ascending order.
     pub(crate) fn of_set(ids: &[Self]) -> Self {
         let mut hash = Sha256::new();

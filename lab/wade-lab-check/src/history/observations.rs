@@ -266,6 +266,8 @@ pub struct Audit {
     pub at: Time,
     /// The IDs in a joined user's `/state`.
     pub state: Result<IdSet, Failure>,
+    /// The same events, each [with its content](Id::with_content). Older histories lack this.
+    pub contents: Option<IdSet>,
     /// How many events it lacked just before it gave its state, and held just after.
     #[serde(default)]
     pub taken_in_meanwhile: usize,

@@ -3,6 +3,7 @@
 //!
 //! Every server must end with the oracle's state for the events it holds (ruling 3), and every client
 //! with its server's. Servers may set events aside as that ruling allows, but must then agree all the same.
+//! The lab redacts nothing, so each event of a server's state must also have the content that it was sent with.
 //! What was shown during partial state and then rejected must be withdrawn (ruling 6).
 
 use std::{
@@ -49,6 +50,8 @@ struct FinalState {
     others: HashSet<Id>,
     /// How it differs from each state that the oracle expected, by digest.
     differences: HashMap<u128, Option<String>>,
+    /// The events whose content is wrong, for each set of contents that it came with.
+    stripped: BTreeMap<IdSet, Vec<Ix>>,
 }
 
 impl FinalState {
@@ -62,7 +65,23 @@ impl FinalState {
                 None => _ = others.insert(node.event.short_id),
             }
         }
-        Ok(Self { ids, members, others, differences: HashMap::new() })
+        Ok(Self { ids, members, others, differences: HashMap::new(), stripped: BTreeMap::new() })
+    }
+
+    fn stripped_in(&mut self, case: &Case, contents: &IdSet) -> Result<&[Ix], Error> {
+        if !self.stripped.contains_key(contents) {
+            let given: HashSet<Id> = case.history.expand(contents)?.iter().copied().collect();
+            let graph = &case.oracle.graph;
+            let is_stripped = |&ix: &Ix| {
+                let event = &graph[ix].event;
+                let sent = serde_json::from_str(event.pdu.content.get());
+                !sent.is_ok_and(|sent| given.contains(&event.short_id.with_content(sent)))
+            };
+            let events = self.ids.iter().filter_map(|&id| graph.find(id));
+            let stripped = BTreeSet::from_iter(events.filter(is_stripped));
+            self.stripped.insert(contents.clone(), Vec::from_iter(stripped));
+        }
+        Ok(&self.stripped[contents])
     }
 }
 
@@ -81,6 +100,7 @@ pub(super) fn judge(case: &Case, streams: &[Stream], findings: &mut Findings) ->
     for (set, servers) in by_state {
         let mut state = FinalState::read(case, set)?;
         for (server, participation, holdings) in servers {
+            judge_contents(case, holdings, &mut state, findings)?;
             if let Some(expected) =
                 judge_server(case, participation, holdings, &mut state, findings)?
                 && let (theirs, other) = *agreed.entry(expected).or_insert((set, server))
@@ -173,6 +193,23 @@ fn judge_server(
         findings.violation(Converge, format!("{server} shows the rejected {events} in /messages"));
     }
     Ok((had_settled && difference.is_none()).then(|| expected.digest()))
+}
+
+fn judge_contents(
+    case: &Case,
+    holdings: &Holdings,
+    state: &mut FinalState,
+    findings: &mut Findings,
+) -> Result<(), Error> {
+    let Some(contents) = &holdings.audit.contents else { return Ok(()) };
+    findings.judged(Converge, 1, "contents of final states");
+    let stripped = state.stripped_in(case, contents)?;
+    if !stripped.is_empty() {
+        let (server, events) = (&holdings.audit.server, describe(case, stripped.iter().copied()));
+        let complaint = format!("the state of {server} lacks the true content of {events}");
+        findings.violation(Converge, complaint);
+    }
+    Ok(())
 }
 
 fn has_gap(case: &Case, holdings: &Holdings) -> bool {

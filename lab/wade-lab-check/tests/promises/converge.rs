@@ -30,6 +30,21 @@ fn servers_that_agree_on_a_wrong_state_are_caught() {
 }
 
 #[test]
+fn a_state_with_the_right_ids_and_a_stripped_event_is_caught() {
+    let with_topic = |is_stripped: bool| {
+        let mut story = Story::honest();
+        let contents = story.events.pdus.iter().map(|(id, pdu)| {
+            let is_stripped = is_stripped && *id == story.id("topic");
+            id.with_content(if is_stripped { json!({}) } else { pdu["content"].clone() })
+        });
+        story.audits[FAR].contents = Some(IdSet::Listed(contents.collect()));
+        story
+    };
+    assert_eq!(with_topic(false).judge().findings.promises[&Converge].violations, 0);
+    with_topic(true).assert_breaks(Converge, "the state of far lacks the true content of");
+}
+
+#[test]
 fn a_server_is_judged_by_the_events_it_holds() {
     let mut story = Story::honest();
     let topic = story.id("topic");

@@ -158,6 +158,7 @@ impl Story {
                 syncs.iter().flat_map(|it| &it.1.timeline).filter(|&&id| id != self.names["spam"]);
             self.audits.push(Audit {
                 taken_in_meanwhile: 0,
+                contents: None,
                 server: server.into(),
                 at: ms(30_000),
                 state: Ok(IdSet::Listed(self.room.ids())),

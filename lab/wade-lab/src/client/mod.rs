@@ -256,6 +256,23 @@ impl User {
         Ok(Listing { ids, flagged_partial: partial })
     }
 
+    /// The IDs in `/state`, and each [with its content](Id::with_content).
+    pub(crate) async fn state_with_contents(&self) -> Result<(Vec<Id>, Vec<Id>), Failure> {
+        #[derive(Deserialize)]
+        #[serde(from = "PagedEvent")]
+        struct Names(Id, Id);
+
+        impl From<PagedEvent> for Names {
+            fn from(event: PagedEvent) -> Self {
+                let id = Id::of(&event.event_id);
+                Self(id, id.with_content(event.content.into()))
+            }
+        }
+
+        let state: Vec<Names> = self.get("state").await?;
+        Ok(state.into_iter().map(|Names(id, with_content)| (id, with_content)).unzip())
+    }
+
     async fn get<T: DeserializeOwned + Send + 'static>(&self, rest: &str) -> Result<T, Failure> {
         let response = self.request(Method::GET, &self.room_path(rest), None).await?;
         response.json_aside().await

@@ -9,7 +9,7 @@ use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use ruma::{CanonicalJsonObject, signatures::content_hash};
 use serde::Deserialize;
-use wade_lab_check::history::{Audit, Id, Question};
+use wade_lab_check::history::{Audit, Id};
 
 use super::{Lab, ledger::Unseen, retention};
 use crate::{client::User, machines::Machines, node::Node};
@@ -67,20 +67,31 @@ async fn collect(lab: &Lab, mut wanted: BTreeSet<String>) -> (BTreeSet<String>, 
     (tried, missing)
 }
 
-/// Records one PDU from the first server that has it, and returns its parents.
+/// Records one PDU from the first server that has it, whole if possible, and returns its parents.
 async fn fetch(lab: &Lab, event_id: &str) -> Option<Vec<String>> {
     #[derive(Deserialize)]
     struct Links {
         prev_events: Vec<String>,
     }
 
+    let mut best = None;
     for node in lab.survivors() {
-        if let Some(pdu) = lab.peer.event(&node.part, event_id).await {
-            lab.recorder.pdu(Id::of(event_id), &pdu);
-            return serde_json::from_str(pdu.get()).ok().map(|Links { prev_events }| prev_events);
+        if let Some(pdu) = lab.peer.event(&node.part, event_id).await
+            && is_whole(best.insert(pdu).get()) == Some(true)
+        {
+            break;
         }
     }
-    None
+    let pdu = best?;
+    lab.recorder.pdu(Id::of(event_id), &pdu);
+    serde_json::from_str(pdu.get()).ok().map(|Links { prev_events }| prev_events)
+}
+
+/// Whether a PDU has the content that its hash is of. `None` if it is malformed.
+fn is_whole(pdu: &str) -> Option<bool> {
+    let pdu: CanonicalJsonObject = serde_json::from_str(pdu).ok()?;
+    let claimed = pdu.get("hashes")?.as_object()?.get("sha256")?.as_str()?;
+    Some(content_hash(&pdu).ok()?.encode() == claimed)
 }
 
 async fn audit_server(
@@ -94,7 +105,10 @@ async fn audit_server(
     // Paging back makes a server fetch what it lacks, so what it never showed is asked for first.
     let early = served(lab, node, events.iter().filter(|id| lacking.contains(&Id::of(id)))).await;
     lacking.retain(|id| !early.contains(id));
-    let state = user.ask(&Question::State).await.map(|listing| recorder.set(listing.ids));
+    let (state, contents) = match user.state_with_contents().await {
+        Ok((ids, contents)) => (Ok(recorder.set(ids)), Some(recorder.set(contents))),
+        Err(failure) => (Err(failure), None),
+    };
     // No new event is dropped, so if it still lacks the rest, it held the same ones throughout.
     let rest = events.iter().filter(|id| lacking.contains(&Id::of(id)));
     let taken_in_meanwhile = served(lab, node, rest).await.len();
@@ -107,7 +121,15 @@ async fn audit_server(
     let open = events.iter().filter(is_open).filter(|id| !may_have_expired(id));
     let late = served(lab, node, open).await;
     let served = recorder.set(early.difference(&shown).copied().chain(late));
-    Audit { server: node.name(), at, state, taken_in_meanwhile, shown: recorder.set(shown), served }
+    Audit {
+        server: node.name(),
+        at,
+        state,
+        contents,
+        taken_in_meanwhile,
+        shown: recorder.set(shown),
+        served,
+    }
 }
 
 /// Those of `events` that a server serves whole. A redacted copy has the same ID, but not the
@@ -119,10 +141,7 @@ pub(super) async fn served(
 ) -> HashSet<Id> {
     let whole = async |id: &String| {
         let pdu = lab.peer.event(&node.part, id).await?;
-        let pdu: CanonicalJsonObject = serde_json::from_str(pdu.get()).ok()?;
-        let claimed = pdu.get("hashes")?.as_object()?.get("sha256")?.as_str()?;
-        let is_whole = content_hash(&pdu).ok()?.encode() == claimed;
-        (is_whole || lab.plan.scenario.hides_history()).then(|| Id::of(id))
+        (is_whole(pdu.get())? || lab.plan.scenario.hides_history()).then(|| Id::of(id))
     };
     let answers = stream::iter(events).map(whole).buffer_unordered(EVENTS_AT_ONCE);
     answers.filter_map(std::future::ready).collect().await

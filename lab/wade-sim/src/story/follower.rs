@@ -32,6 +32,14 @@ pub(super) fn state_of<'a>(events: impl IntoIterator<Item = &'a Value>) -> Named
     events.into_iter().filter_map(entry).collect()
 }
 
+/// The content of each state event.
+pub(super) type Contents = BTreeMap<Id, Value>;
+
+pub(super) fn contents_of<'a>(events: impl IntoIterator<Item = &'a Value>) -> Contents {
+    let state = events.into_iter().filter(|event| event.get("state_key").is_some());
+    state.map(|event| (Id::of(&text(&event["event_id"])), event["content"].clone())).collect()
+}
+
 /// What a client has made of its syncs.
 #[derive(Default)]
 pub(super) struct Picture {
@@ -39,6 +47,8 @@ pub(super) struct Picture {
     pub is_joined: bool,
     pub is_partial: bool,
     pub state: NamedState,
+    /// As each event last came into that state.
+    pub contents: Contents,
     /// The last count that it was given.
     pub joined_members: Option<u64>,
     pub shown: BTreeSet<Id>,
@@ -135,8 +145,10 @@ impl Picture {
         let timeline = items(&entry["timeline"]["events"]);
         me.reads(timeline);
         timeline.iter().try_for_each(|event| self.show(world, me, event))?;
+        self.contents.extend(contents_of(state.iter().copied()));
         self.state.extend(state_of(state));
         if field == "state" {
+            self.contents.extend(contents_of(timeline));
             self.state.extend(state_of(timeline));
         }
         if self.is_joined && !self.is_lazy {

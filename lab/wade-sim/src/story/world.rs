@@ -2,7 +2,7 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     path::Path,
     sync::Arc,
     time::Duration,
@@ -61,6 +61,8 @@ pub(super) struct World {
     pub storm_ends: Cell<Duration>,
     pub receipts: RefCell<Vec<Receipt>>,
     pub tally: RefCell<Tally>,
+    /// The first violation that the audit has put down to each known issue.
+    pub open_bugs: RefCell<BTreeMap<&'static str, String>>,
     twists: BTreeSet<Twist>,
 }
 
@@ -107,7 +109,7 @@ impl World {
             let server = server(count, Manner::Passive)?;
             let victims = if twists.contains(&Twist::Liar) { &servers[..] } else { &[] };
             let lies = !victims.is_empty() || twists.contains(&Twist::InventedParents);
-            servers.push(if lies { server.lying_to(victims, &servers[FOUNDER]) } else { server });
+            servers.push(if lies { server.lying_to(victims) } else { server });
         }
         let latecomer = server(servers.len(), Manner::Wade)?;
         try_join_all(servers.iter().map(Server::start)).await?;
@@ -129,6 +131,7 @@ impl World {
             storm_ends: Cell::new(Duration::MAX),
             receipts,
             tally,
+            open_bugs: RefCell::default(),
             twists,
         })
     }

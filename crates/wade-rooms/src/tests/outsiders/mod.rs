@@ -376,7 +376,8 @@ fn a_moderator_who_has_never_joined_cannot_get_past_a_closing_by_a_higher_one() 
 /// Bob closes the room while Ada, who outranks him, joins through a resident that then dies, and bans
 /// him. Each server sees just what it would if the other were citing old parents on purpose.
 #[test]
-fn two_servers_that_put_each_other_out_in_a_partition_each_keep_their_own_side() {
+#[should_panic(expected = "known issue: servers that put each other out differ for good")]
+fn two_servers_that_put_each_other_out_in_a_partition_end_with_one_state() {
     let mut model = Model::new(RoomVersion::V11, 1);
     model.add(model.levels(FOUNDER, serde_json::json!({ADA: 75, BOB: 50})));
     let [bobs_join, adas_join] = [BOB, ADA].map(|user| model.add(join(user)));
@@ -396,5 +397,7 @@ fn two_servers_that_put_each_other_out_in_a_partition_each_keep_their_own_side()
     }
 
     let [bobs, adas] = servers.map(|it| it.whole(&model, it.engine.status().state.known()));
-    assert!(bobs == model[&closing].after && adas == model[&ban].after);
+    let sides = [&model[&closing].after, &model[&ban].after, &model.current()];
+    assert!(sides.contains(&&bobs) && sides.contains(&&adas));
+    assert!(bobs == adas, "known issue: servers that put each other out differ for good");
 }

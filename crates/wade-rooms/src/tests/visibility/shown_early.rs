@@ -232,27 +232,39 @@ fn in_a_closed_room_a_message_passes_a_parent_that_lacks_only_an_auth_event_unle
     }
 }
 
-#[test]
-fn in_a_private_room_with_shared_history_only_a_lone_newcomer_reads_past_a_missing_event() {
-    for (is_alone, is_partial) in [(true, true), (false, true), (true, false)] {
-        let mut model = room();
-        model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
-        for user in [ADA, DEE] {
-            model.add(member(FOUNDER, user, "invite"));
-        }
-        let (mut model, mut server) = joined_partially(model);
-        let start = model.order.len();
-        (!is_alone).then(|| model.add(member(DEE, DEE, "join")));
-        follow(&mut server, &model, start);
-        (!is_partial).then(|| server.resync(&model));
-        let [_, said] = ["Slow", "Welcome"].map(|it| model.add(message(FOUNDER, it)));
-
-        server.push(&model, &said);
-        server.engine.report_denied(&said).unwrap();
-        server.wait_for(Duration::from_mins(1));
-
-        assert_eq!(may_read(&server, ADA, &said), is_alone && is_partial);
+/// The room is private, and its history is shared.
+fn reads_past_a_missing_event(is_alone: bool, is_partial: bool) -> bool {
+    let mut model = room();
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    for user in [ADA, DEE] {
+        model.add(member(FOUNDER, user, "invite"));
     }
+    let (mut model, mut server) = joined_partially(model);
+    let start = model.order.len();
+    (!is_alone).then(|| model.add(member(DEE, DEE, "join")));
+    follow(&mut server, &model, start);
+    (!is_partial).then(|| server.resync(&model));
+    let [_, said] = ["Slow", "Welcome"].map(|it| model.add(message(FOUNDER, it)));
+
+    server.push(&model, &said);
+    server.engine.report_denied(&said).unwrap();
+    server.wait_for(Duration::from_mins(1));
+
+    may_read(&server, ADA, &said)
+}
+
+#[test]
+fn in_a_private_room_nobody_with_a_neighbour_or_full_state_reads_past_a_missing_event() {
+    for (is_alone, is_partial) in [(false, true), (true, false)] {
+        assert!(!reads_past_a_missing_event(is_alone, is_partial));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a lone newcomer reads past what may be their ban")]
+fn in_a_private_room_a_lone_newcomer_does_not_read_past_a_missing_event() {
+    let reads = reads_past_a_missing_event(true, true);
+    assert!(!reads, "known issue: a lone newcomer reads past what may be their ban");
 }
 
 #[test]

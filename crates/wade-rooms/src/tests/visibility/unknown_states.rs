@@ -282,27 +282,35 @@ fn a_backdated_gap_does_not_put_our_later_changes_before_the_messages_that_follo
     }
 }
 
-#[test]
-fn a_later_member_reads_behind_a_lost_parent_once_that_is_settled_if_history_was_always_shared() {
-    for (settings, is_read) in
-        [(&[][..], true), (&["joined"], false), (&["joined", "shared"], false)]
-    {
-        let (mut server, mut model, _) = under_full_state();
-        let closing = draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"}));
-        let before =
-            [member("@bo:far", "@bo:far", "join"), closing, member(FOUNDER, DEE, "invite")];
-        for draft in before.into_iter().chain(settings.iter().map(|it| visibility(it))) {
-            let id = model.add(draft);
-            server.push(&model, &id);
-        }
-        let parents = model.heads();
-        let said = pass_a_gap(&mut server, &mut model, &parents);
-        assert!(server.is_told_state(&model, &said, &model[&said].before, "far"));
-        server.send(&mut model, member(DEE, DEE, "join")).unwrap();
-        assert!(!may_read(&server, DEE, &said));
-
-        server.settle_guesses();
-
-        assert_eq!(may_read(&server, DEE, &said), is_read, "{settings:?}");
+fn a_later_member_reads_on_a_settled_guess(settings: &[&str]) -> bool {
+    let (mut server, mut model, _) = under_full_state();
+    let closing = draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"}));
+    let before = [member("@bo:far", "@bo:far", "join"), closing, member(FOUNDER, DEE, "invite")];
+    for draft in before.into_iter().chain(settings.iter().map(|it| visibility(it))) {
+        let id = model.add(draft);
+        server.push(&model, &id);
     }
+    let parents = model.heads();
+    let said = pass_a_gap(&mut server, &mut model, &parents);
+    assert!(server.is_told_state(&model, &said, &model[&said].before, "far"));
+    server.send(&mut model, member(DEE, DEE, "join")).unwrap();
+    assert!(!may_read(&server, DEE, &said));
+
+    server.settle_guesses();
+
+    may_read(&server, DEE, &said)
+}
+
+#[test]
+fn a_later_member_does_not_read_behind_a_lost_parent_if_history_was_ever_closed() {
+    for settings in [&["joined"][..], &["joined", "shared"]] {
+        assert!(!a_later_member_reads_on_a_settled_guess(settings), "{settings:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a member's guess settles, and opens a message")]
+fn a_later_member_does_not_read_behind_a_lost_parent_that_may_have_closed_history() {
+    let reads = a_later_member_reads_on_a_settled_guess(&[]);
+    assert!(!reads, "known issue: a member's guess settles, and opens a message");
 }

@@ -296,11 +296,11 @@ async fn a_topic_that_was_lost_for_good_is_taken_from_the_client() {
     assert!(is_emptied("m.room.topic").await);
 }
 
-/// A sync takes something back only by naming it.
 #[tokio::test]
-async fn a_client_keeps_state_of_a_type_that_no_server_knows_of_any_more() {
+#[should_panic(expected = "known issue: a client keeps state that no server knows any more")]
+async fn state_of_a_type_that_no_server_knows_of_any_more_is_taken_from_the_client() {
     let is_emptied = is_emptied("org.example.widget").await;
-    assert!(!is_emptied);
+    assert!(is_emptied, "known issue: a client keeps state that no server knows any more");
 }
 
 #[tokio::test]

@@ -190,7 +190,7 @@ async fn receipts_of_invented_users_are_gone_once_the_state_is_full() {
         let is_shown = async |user| {
             ephemeral(&ada.sync(None).await, room, "m.receipt").to_string().contains(user)
         };
-        assert!(is_shown("@invented:").await);
+        ada.sync(None).await;
 
         gate.release();
         ada.state(room).await;
@@ -199,6 +199,19 @@ async fn receipts_of_invented_users_are_gone_once_the_state_is_full() {
         eventually("the invented user's receipt is gone", is_gone).await;
         assert!(is_shown("@puppet:").await);
     }
+}
+
+/// No sync can take a receipt back from a client that has it.
+#[tokio::test]
+#[should_panic(expected = "known issue: an invented user's receipt is shown")]
+async fn an_invented_users_receipt_is_not_shown_under_partial_state() {
+    let scene = Partial::new().await;
+    let read = scene.read_by(["invented".to_owned()]);
+    send_edu(&scene.peer, &scene.home, "m.receipt", read).await;
+
+    let shown = ephemeral(&scene.ada.sync(None).await, &scene.room, "m.receipt").to_string();
+
+    assert!(!shown.contains("@invented:"), "known issue: an invented user's receipt is shown");
 }
 
 /// A trigger refuses the commit that removes the receipt, so that the moment before it lasts.

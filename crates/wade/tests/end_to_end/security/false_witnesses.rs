@@ -76,12 +76,13 @@ async fn a_witness_cannot_turn_off_encryption_or_lift_a_ban_by_leaving_out_a_dea
     assert!(outlasts_a_witness_that_omits_it("m.room.encryption", encryption).await);
 }
 
-/// It looks just like an honest witness that lacks what the resident has forged.
+/// Proven events descend from the topic, so the history shows that it is in the room.
 #[tokio::test]
-async fn a_dead_servers_topic_is_left_out_if_a_witness_lacks_it() {
+#[should_panic(expected = "known issue: a witness has a dead server's state left out")]
+async fn a_dead_servers_topic_stays_though_a_witness_leaves_it_out() {
     let stays =
         outlasts_a_witness_that_omits_it("m.room.topic", json!({ "topic": "Lathes" })).await;
-    assert!(!stays);
+    assert!(stays, "known issue: a witness has a dead server's state left out");
 }
 
 async fn outlasts_a_witness_that_omits_it(kind: &str, content: Value) -> bool {

@@ -41,12 +41,10 @@ pub(super) fn check_disks(world: &World, record: &Record) -> Result<()> {
                     && !is_opened_by_resolution(record, Server(server.host), copy)?
                 {
                     let at = disk.first_had(&world.room, copy.id()).context("it has the copy")?;
-                    let Some(limit) = limits::of_giving(world, record, server.host, copy, at)?
-                    else {
-                        let what = describe(record, copy)?;
-                        bail!("privacy: {} was given {what}, at {at:.3?}", server.name);
-                    };
-                    limit.count(world);
+                    let cause = limits::of_giving(world, record, server.host, copy, at)?;
+                    let (name, what) = (&server.name, describe(record, copy)?);
+                    let leak = format!("privacy: {name} was given {what}, at {at:.3?}");
+                    limits::judge(world, cause, leak)?;
                 }
             }
         }
@@ -66,11 +64,10 @@ pub(super) fn check_clients(world: &World, record: &Record) -> Result<()> {
             };
             let is_closed = !me.may_read(record, pdu)? || later.iter().any(|it| it.id() == id);
             if is_closed && is_honest(world, pdu) && !is_opened_by_resolution(record, me, pdu)? {
-                let Some(limit) = limits::of_showing(world, record, person, pdu, at)? else {
-                    let what = describe(record, pdu)?;
-                    bail!("privacy: {} was shown {what}, at {at:.3?}", person.client.id);
-                };
-                limit.count(world);
+                let cause = limits::of_showing(world, record, person, pdu, at)?;
+                let (name, what) = (&person.client.id, describe(record, pdu)?);
+                let leak = format!("privacy: {name} was shown {what}, at {at:.3?}");
+                limits::judge(world, cause, leak)?;
             }
             world.count("messages in syncs and pages held to history visibility");
         }

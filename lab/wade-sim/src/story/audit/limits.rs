@@ -1,14 +1,16 @@
 //! Recognizing, from the disks, where a seed has met one of the design's limits.
 //!
 //! Such a seed is counted apart, and everything else in it is still checked.
+//! A leak that fits no limit is a violation, whether or not it has the marks of an [`OpenBug`].
 
 use std::{collections::BTreeSet, convert::identity, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use wade_lab_check::{Verdict, history::Id};
 
 use super::{
     audience::Audience,
+    open_bugs::OpenBug,
     record::{Entry, Record},
 };
 use crate::{
@@ -19,22 +21,19 @@ use crate::{
     story::{people::Person, world::World},
 };
 
+/// How long a message may take from a giver to another server's disk.
+const IN_FLIGHT: Duration = Duration::from_secs(5);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Limit {
     /// Only a passive server has an event, and it names that to nobody.
     UnnamedCopy,
     /// An event's server is dead, and neither a member nor any of its witnesses has the key.
     LostKey,
-    /// A server had been lied to, and the state that it had for the message was still a false one.
-    FalseWitness,
     /// In an open room, a server lacked the removal or the setting that closes a message.
     OpenRoom,
-    /// Under partial state, so did a server with one user in a room whose history was all shared.
-    LoneNewcomer,
     /// Only a parent whose every copy is destroyed closes the message.
     LostParent,
-    /// Under partial state, a server lacked that for a message of its own.
-    ProvisionalState,
 }
 
 impl Limit {
@@ -44,19 +43,37 @@ impl Limit {
     }
 }
 
+/// What explains a leak.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Cause {
+    Limit(Limit),
+    Bug(OpenBug),
+}
+
+/// Only a limit excuses the `leak`.
+pub(super) fn judge(world: &World, cause: Option<Cause>, leak: String) -> Result<()> {
+    match cause {
+        Some(Cause::Limit(limit)) => limit.count(world),
+        Some(Cause::Bug(bug)) => bug.note(world, leak),
+        None => bail!(leak),
+    }
+    Ok(())
+}
+
 /// Why `host` may have been given `message` `at` that time. Who gave it is not known, so each
-/// server that had it by then is judged by what it knew when it got the message itself.
+/// server that had it is judged by what it knew just before. Its sender's server goes by what it signed it on.
 pub(super) fn of_giving(
     world: &World,
     record: &Record,
     host: Host,
     message: &Pdu,
     at: Duration,
-) -> Result<Option<Limit>> {
+) -> Result<Option<Cause>> {
     let them = Audience::Server(host);
     if is_closed_by_a_lost_parent(record, them, message)? {
-        return Ok(Some(Limit::LostParent));
+        return Ok(Some(Cause::Limit(Limit::LostParent)));
     }
+    let mut bug = None;
     for giver in world.servers.iter().filter(|it| it.host != host) {
         let disk = giver.disk_at(at);
         let disks = giver.lost_disks().into_iter().chain([disk]);
@@ -67,20 +84,22 @@ pub(super) fn of_giving(
             for then in [since, at].into_iter().filter(|&it| is_deceived(world, giver, it)) {
                 let believed = disk.state_before(&world.room, message, then)?;
                 if is_false(record, believed, them, message)? {
-                    return Ok(Some(Limit::FalseWitness));
+                    bug = Some(OpenBug::FalseState);
                 }
             }
-            let held = disk.events_at(&world.room, since)?;
+            let is_own = message.origin() == Some(giver.host);
+            let decided = if is_own { since } else { since.max(at.saturating_sub(IN_FLIGHT)) };
+            let held = disk.events_at(&world.room, decided)?;
             if held.is_partial && lacks_what_closes(record, &held, them, message)? {
                 if is_open(&held) {
-                    return Ok(Some(Limit::OpenRoom));
-                } else if message.origin() == Some(giver.host) {
-                    return Ok(Some(Limit::ProvisionalState));
+                    return Ok(Some(Cause::Limit(Limit::OpenRoom)));
+                } else if is_own {
+                    bug = bug.or(Some(OpenBug::ProvisionalState));
                 }
             }
         }
     }
-    Ok(None)
+    Ok(bug.map(Cause::Bug))
 }
 
 /// Why `person` may have been shown `message` `at` that time.
@@ -90,22 +109,34 @@ pub(super) fn of_showing(
     person: &Person,
     message: &Pdu,
     at: Duration,
-) -> Result<Option<Limit>> {
+) -> Result<Option<Cause>> {
     let (server, them) = (world.home_of(person), Audience::User(&person.client.id));
     let disk = server.disk_at(at);
     let held = disk.events_at(&world.room, at)?;
-    Ok(if is_closed_by_a_lost_parent(record, them, message)? {
-        Some(Limit::LostParent)
-    } else if is_deceived(world, server, at)
-        && is_false(record, disk.state_before(&world.room, message, at)?, them, message)?
-    {
-        Some(Limit::FalseWitness)
-    } else if !lacks_what_closes(record, &held, them, message)? {
+    if is_closed_by_a_lost_parent(record, them, message)? {
+        return Ok(Some(Cause::Limit(Limit::LostParent)));
+    }
+    let early = of_reading_early(record, &held, &person.client.id, message)?;
+    let is_misled = early.is_none()
+        && is_deceived(world, server, at)
+        && is_false(record, disk.state_before(&world.room, message, at)?, them, message)?;
+    Ok(early.or(is_misled.then_some(Cause::Bug(OpenBug::FalseState))))
+}
+
+/// Why `user`, who must be joined by all that is `held`, may have read `message` without waiting for its state.
+pub(super) fn of_reading_early(
+    record: &Record,
+    held: &Events,
+    user: &str,
+    message: &Pdu,
+) -> Result<Option<Cause>> {
+    let is_joined = held.in_state().any(|pdu| pdu.is_join_of(user));
+    Ok(if !is_joined || !lacks_what_closes(record, held, Audience::User(user), message)? {
         None
-    } else if is_open(&held) {
-        Some(Limit::OpenRoom)
+    } else if is_open(held) {
+        Some(Cause::Limit(Limit::OpenRoom))
     } else {
-        is_lone_newcomer(&held, &person.client.id).then_some(Limit::LoneNewcomer)
+        is_lone_newcomer(held, user).then_some(Cause::Bug(OpenBug::LoneNewcomer))
     })
 }
 

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use wade_lab_check::{NamedState, history::Id};
 
 use super::{
+    contents::{FirstGiven, check_syncs},
     record::{Holding, Record},
     unreachable::heads_offered,
 };
@@ -14,7 +15,12 @@ use crate::{
     network::Host,
     pdu::{MEMBER, Pdu},
     server::Manner,
-    story::{Twist, follower::state_of, people::Person, world::World},
+    story::{
+        Twist,
+        follower::{Contents, contents_of, state_of},
+        people::Person,
+        world::World,
+    },
 };
 
 /// What a person's own server says of them.
@@ -31,6 +37,7 @@ pub(super) struct Room<'a> {
     pub members: Vec<&'a Person>,
     /// Those whom it counts in, and who cannot log in.
     pub locked_out: Vec<&'a Person>,
+    pub first_given: FirstGiven,
     /// The events of dead servers whose key some member cannot get.
     keyless: BTreeSet<Id>,
 }
@@ -52,7 +59,7 @@ impl<'a> Room<'a> {
         };
         let members = counted(|answer| matches!(answer, AtHome::Joined(_)));
         let locked_out = counted(|answer| matches!(answer, AtHome::LockedOut));
-        let room = Self { state, members, locked_out, keyless };
+        let room = Self { state, members, locked_out, first_given: FirstGiven::default(), keyless };
         for (person, answer) in &answers {
             room.check_membership(world, record, person, answer).await?;
         }
@@ -114,10 +121,11 @@ impl<'a> Room<'a> {
         record: &Record,
         person: &Person,
     ) -> Result<()> {
-        let (id, state) = (&person.client.id, state_for(world, &person.client).await?);
+        let (id, (state, contents)) = (&person.client.id, state_for(world, &person.client).await?);
         let theirs = with_keyless(record, &self.keyless, &self.state, person.client.host, &state);
         agree(record, &theirs, &self.state)
             .with_context(|| format!("converge: {id} and the oracle differ"))?;
+        self.first_given.check(world, record, id, &contents)?;
 
         // A lazy client may lack members, but none that it has may be wrong.
         let (picture, mut owed) = (person.picture.borrow(), state);
@@ -135,7 +143,8 @@ impl<'a> Room<'a> {
         }
         world.count("states compared");
         agree(record, added_up, &owed)
-            .with_context(|| format!("converge: the syncs of {id} do not add up to the state"))
+            .with_context(|| format!("converge: the syncs of {id} do not add up to the state"))?;
+        check_syncs(record, person, &contents)
     }
 }
 
@@ -173,7 +182,7 @@ async fn at_home(world: &World, client: &Client) -> Result<AtHome> {
         rooms => rooms?,
     };
     if items(&rooms["joined_rooms"]).iter().any(|room| *room == world.room) {
-        return Ok(AtHome::Joined(state_for(world, client).await?));
+        return Ok(AtHome::Joined(state_for(world, client).await?.0));
     }
     Ok(AtHome::Out)
 }
@@ -232,10 +241,10 @@ fn final_state(
     Ok(best)
 }
 
-pub(super) async fn state_for(world: &World, client: &Client) -> Result<NamedState> {
+pub(super) async fn state_for(world: &World, client: &Client) -> Result<(NamedState, Contents)> {
     let events = client.get(&world.path("state")).await;
     let events = events.with_context(|| format!("join: {} cannot get the state", client.id))?;
-    Ok(state_of(items(&events)))
+    Ok((state_of(items(&events)), contents_of(items(&events))))
 }
 
 pub(super) fn agree(record: &Record, these: &NamedState, those: &NamedState) -> Result<()> {

@@ -2,10 +2,12 @@
 
 mod after_removal;
 mod audience;
+mod contents;
 mod disclosed;
 mod filled;
 mod limits;
 mod members;
+mod open_bugs;
 mod record;
 mod saved;
 mod shown;
@@ -116,7 +118,8 @@ pub(super) async fn all(world: &World, not_shown: &[&Person]) -> Result<()> {
     disclosed::check_stranger(world, record).await?;
     a_latecomer_joins(world, record, room, world.latecomer.host, speaker).await?;
     disclosed::check_latecomer(world, record).await?;
-    a_removed_user_is_not_heard(world, &active).await
+    a_removed_user_is_not_heard(world, &active).await?;
+    open_bugs::check_none_was_met(world)
 }
 
 /// A new user of `host` gets an answer within 3 s, be that a refusal (limit 6), and then the final state.
@@ -144,9 +147,10 @@ async fn a_latecomer_joins(
     }
     join().await?.context("join: a latecomer is refused")?;
 
-    let mut state = state_for(world, &zoe).await?;
+    let (mut state, contents) = state_for(world, &zoe).await?;
     state.retain(|(kind, user), _| kind != MEMBER || !user.starts_with("@zoe:"));
-    agree(record, &state, &room.state).context("converge: a latecomer and the oracle differ")
+    agree(record, &state, &room.state).context("converge: a latecomer and the oracle differ")?;
+    room.first_given.check(world, record, &zoe.id, &contents)
 }
 
 /// The server-server API's "Soft failure": an event on parents from before its sender's removal

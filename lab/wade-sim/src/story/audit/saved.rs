@@ -44,7 +44,7 @@ pub(super) fn check_receipts(world: &World, record: &Record) -> Result<()> {
 /// The events that `person`'s server must have without being asked for them.
 ///
 /// By the graph, those are all that are not ancestors of a join by which it entered the room,
-/// except for the messages of a branch that forked long before such a join (limit 2). By the clock,
+/// except for the messages of a branch that forked long before such a join (a known issue). By the clock,
 /// they are also all that were sent once `person` was in for good.
 pub(super) fn owed_to<'a>(
     world: &World,

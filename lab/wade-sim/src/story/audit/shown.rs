@@ -7,13 +7,11 @@ use serde_json::Value;
 use wade_lab_check::{NamedState, Verdict, history::Id};
 
 use super::{
-    limits::{self, Limit},
     record::{Entry, Fate, Record},
     saved::owed_to,
 };
 use crate::{
     client::{Client, escape, items, text},
-    kernel::now,
     pdu::{MESSAGE, Pdu},
     story::{people::Person, world::World},
 };
@@ -132,21 +130,13 @@ impl Reader<'_> {
     fn check_allowed(&self, timeline: &Timeline) -> Result<()> {
         let (me, shown) = (&self.person.client.id, timeline.ids());
         ensure!(shown.len() == timeline.0.len(), "order: {me} finds an event twice in /messages");
-        for Entry { pdu, verdict, fate, .. } in
-            shown.into_iter().filter_map(|id| self.record.get(id))
-        {
+        for Entry { pdu, verdict, .. } in shown.into_iter().filter_map(|id| self.record.get(id)) {
             ensure!(pdu.kind != "org.matrix.dummy_event", "order: {me} is shown {pdu}");
             let is_accepted = self.record.may_be_accepted(pdu.id());
             ensure!(is_accepted, "converge: {me} is shown {pdu}, which is {verdict:?}");
             let is_secret =
                 pdu.kind == MESSAGE && !self.record.may_be(|it| self.may_see(it, pdu))?;
-            if is_secret {
-                // No honest witness can correct a lie about the state behind a lost parent (P4).
-                let limit = limits::of_showing(self.world, self.record, self.person, pdu, now())?;
-                let limit = limit.filter(|&it| it == Limit::FalseWitness && *fate != Fate::Sound);
-                let why = || format!("privacy: {me} is shown {pdu} despite the history visibility");
-                limit.with_context(why)?.count(self.world);
-            }
+            ensure!(!is_secret, "privacy: {me} is shown {pdu} despite the history visibility");
         }
         Ok(())
     }

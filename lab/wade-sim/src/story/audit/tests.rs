@@ -9,9 +9,14 @@ use wade_lab_check::history::Id;
 use super::{
     after_removal::{is_opened_by_resolution, said_after_removal},
     audience::Audience::{Server, User},
+    contents::FirstGiven,
     filled,
-    limits::{is_closed_by_a_lost_parent, is_false, is_lone_newcomer, is_open, lacks_what_closes},
+    limits::{
+        Cause, Limit, is_closed_by_a_lost_parent, is_false, is_lone_newcomer, is_open,
+        lacks_what_closes, of_reading_early,
+    },
     members::{holds_the_removal, with_keyless},
+    open_bugs::OpenBug,
     record::{Fate, Holding, Record, Surviving},
     unreachable::not_cited_by,
 };
@@ -470,4 +475,40 @@ fn a_state_may_lack_an_event_only_if_its_key_is_lost_and_the_server_has_not_stor
     };
     assert!(is_excused(&[join.id()], 2));
     assert!(!is_excused(&[join.id()], 0) && !is_excused(&[], 2));
+}
+
+#[test]
+fn reading_early_is_a_limit_only_for_a_joined_user_of_an_open_room() {
+    let (mut room, join) = Room::found();
+    let (founder, closed) = (room.events[1].clone(), room.join_rule("invite", &join));
+    let ban = room.member(FOUNDER, BOB, "ban", &[&closed], &[&founder, &join]);
+    let message = room.add(FOUNDER, (MESSAGE, None), json!({}), &[&ban], &[&founder]);
+    let cause_up_to = |last: &Pdu| {
+        let end = room.events.iter().position(|it| it.id() == last.id()).unwrap();
+        let held = Events { is_partial: true, ..holding(&room.events[..=end]) };
+        of_reading_early(&room.record(), &held, BOB, &message).unwrap()
+    };
+    assert_eq!(cause_up_to(&room.events[2]), None);
+    assert_eq!(cause_up_to(&join), Some(Cause::Limit(Limit::OpenRoom)));
+    assert_eq!(cause_up_to(&closed), Some(Cause::Bug(OpenBug::LoneNewcomer)));
+    assert_eq!(cause_up_to(&ban), None);
+}
+
+#[test]
+fn a_state_event_is_whole_everywhere_or_redacted_everywhere() {
+    let (mut room, join) = Room::found();
+    let (founder, whole) = (room.events[1].clone(), json!({ "topic": "Lathes" }));
+    let topic = room.add(FOUNDER, ("m.room.topic", Some("")), whole.clone(), &[&join], &[&founder]);
+    let passes = |room: &Room, contents: [&Value; 2]| {
+        let (record, first) = (room.record(), FirstGiven::default());
+        let compare = |content| first.compare(&record, &record[topic.id()], BOB, content);
+        contents.into_iter().all(|it| matches!(compare(it), Ok(None)))
+    };
+    let stripped = json!({});
+    let cases = [[&whole, &whole], [&whole, &stripped], [&stripped, &stripped]];
+    assert_eq!(cases.map(|it| passes(&room, it)), [true, false, false]);
+
+    let content = json!({ "redacts": topic.event_id });
+    room.add(FOUNDER, ("m.room.redaction", None), content, &[&topic], &[&founder]);
+    assert_eq!(cases.map(|it| passes(&room, it)), [true, false, true]);
 }
