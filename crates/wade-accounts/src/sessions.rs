@@ -1,6 +1,6 @@
 //! Devices, each of which is one session: it exists from a login until its logout.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use http::StatusCode;
 use parking_lot::Mutex;
@@ -34,6 +34,8 @@ pub struct NewSession {
     pub wants_refresh_token: bool,
     /// Where it connects from, unless a script logs in for it.
     pub address: Option<Address>,
+    /// The ID of the application service whose token stands in for a password, if one does.
+    pub appservice: Option<String>,
 }
 
 #[derive(Debug)]
@@ -70,6 +72,15 @@ pub struct Sessions {
     /// That of an access token which comes with a refresh token.
     token_lifetime: Duration,
     recent: Arc<Mutex<Recent>>,
+    unsaved: Arc<Mutex<HashMap<TokenHash, Unsaved>>>,
+}
+
+/// An access token that was given out on a full disk. It works only while its refresh token does,
+/// with which the client also gets another after a restart.
+#[derive(Clone, Copy)]
+struct Unsaved {
+    refresh: TokenHash,
+    expiry: u64,
 }
 
 /// The tokens that were good when last looked up. A user's are forgotten whenever any of them ends.
@@ -82,7 +93,13 @@ struct Recent {
 impl Sessions {
     pub fn new(store: Store, device_lists: DeviceLists, token_lifetime: Duration) -> Self {
         let recent = Recent { devices: Cache::new(TOKENS_KEPT), forgotten: 0 };
-        Self { store, device_lists, token_lifetime, recent: Arc::new(recent.into()) }
+        Self {
+            store,
+            device_lists,
+            token_lifetime,
+            recent: Arc::new(recent.into()),
+            unsaved: Arc::default(),
+        }
     }
 
     pub async fn start(&self, user: &UserId, new: NewSession) -> Result<Started> {
@@ -111,6 +128,9 @@ impl Sessions {
             now(),
             new.address.map(|address| address.to_string()),
         );
+        if let Some(appservice) = &new.appservice {
+            batch.add_appservice_session(user, &device_id, appservice);
+        }
         self.commit(user, batch).await?;
         tracing::info!(%user, device = ?device_id, from = new.address.map(tracing::field::display), "logged in");
         Ok(Started { device_id, tokens })
@@ -169,6 +189,12 @@ impl Sessions {
         Ok(Authenticated { is_suspended, is_exempt, is_locked, ..session })
     }
 
+    /// Whether an application service has opened the device's session. It then has no admin's rights.
+    pub async fn is_of_an_appservice(&self, user: &UserId, device: &DeviceId) -> Result<bool> {
+        let (user, device) = (user.to_owned(), device.to_owned());
+        Ok(self.store.read(move |store| store.is_appservice_session(&user, &device)).await?)
+    }
+
     /// The answer to a token that does not work. Its successor may not have reached the client, or
     /// our disk may be older than it. A hard logout would cost a device that lives on its keys.
     async fn refusal(&self, token: &str) -> Result<MatrixError> {
@@ -183,6 +209,20 @@ impl Sessions {
         };
         if known.is_some() {
             return Ok(known);
+        }
+        let unsaved = self.unsaved.lock().get(&hash).copied();
+        if let Some(Unsaved { refresh, expiry }) = unsaved {
+            let found = self.store.read(move |store| store.device_with_either_token(refresh));
+            let Some((user, id)) = found.await? else { return Ok(None) };
+            let device = self.devices(&user).await?.into_iter().find(|it| it.device_id == id);
+            // Its use cannot be recorded.
+            let (token_expiry, last_seen) = (Some(expiry), now());
+            return Ok(device.map(|it| Device {
+                token_expiry,
+                last_seen,
+                has_unused_tokens: false,
+                ..it
+            }));
         }
         let device = self.store.read(move |store| store.device_with_token(hash)).await?;
         let mut recent = self.recent.lock();
@@ -199,16 +239,28 @@ impl Sessions {
         let Some((user, family)) = owner else { return Err(self.refusal(refresh_token).await?) };
         let owner = user.clone();
         refuse_if_locked(self.store.read(move |store| store.is_locked(&owner)).await?)?;
-        let (tokens, mut batch) =
+        let (mut tokens, mut batch) =
             (Tokens::new(family, Some(self.token_lifetime)), Batch::default());
         batch.refresh_tokens(used, tokens.hashes());
-        self.commit(&user, batch).await?;
+        match self.commit(&user, batch).await {
+            // Reading must go on.
+            Err(error) if error.status() == StatusCode::INSUFFICIENT_STORAGE => {
+                tokens.refresh_token = Some((refresh_token.to_owned(), self.token_lifetime));
+            }
+            outcome => outcome?,
+        }
+        let (mut unsaved, hashes) = (self.unsaved.lock(), tokens.hashes());
+        unsaved.retain(|_, it| it.refresh != used && it.expiry > now());
+        if let Some((refresh, expiry)) = hashes.refresh.filter(|(refresh, _)| *refresh == used) {
+            unsaved.insert(hashes.access, Unsaved { refresh, expiry });
+        }
         Ok(tokens)
     }
 
     /// Logs out the device that has this access token or refresh token, if there is one.
     pub async fn revoke(&self, token: &str) -> Result<()> {
         let token = hash(token);
+        let token = self.unsaved.lock().get(&token).map_or(token, |it| it.refresh);
         match self.store.read(move |store| store.device_with_either_token(token)).await? {
             Some((user, device)) => self.end(&user, |it| it == device).await,
             None => Ok(()),

@@ -5,6 +5,9 @@ use serde::Serialize;
 
 use crate::{Batch, Result, Store, devices::TokenHash, value::params};
 
+/// The sender of server notices, whose name nobody may take.
+pub const NOTICES_LOCALPART: &str = "_server";
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Profile {
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -217,6 +220,7 @@ impl Batch {
             "DELETE FROM account_data WHERE user_id = ?1",
             "DELETE FROM backed_up_keys WHERE user_id = ?1",
             "DELETE FROM delayed_events WHERE user_id = ?1",
+            "DELETE FROM earlier_push_settings WHERE user_id = ?1",
             "DELETE FROM emails WHERE user_id = ?1",
             "DELETE FROM filters WHERE user_id = ?1",
             "DELETE FROM key_backups WHERE user_id = ?1",

@@ -72,6 +72,12 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("logins.sql"),
     include_str!("delayed_devices.sql"),
     include_str!("sent_joins.sql"),
+    include_str!("counted_times.sql"),
+    include_str!("refused_items.sql"),
+    include_str!("appservice_sessions.sql"),
+    include_str!("unannounced_profiles.sql"),
+    include_str!("push_history.sql"),
+    include_str!("mailboxes.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

@@ -81,99 +81,44 @@ known_issues! { stale_invites:
         => "but his sync has 'invite'",
 }
 
+known_issues! { denied_servers:
+    a_ban_counts_though_its_denied_server_has_a_new_key
+        => "after her ban Eve is `join` here",
+    a_server_outside_the_list_counts_in_our_own_room
+        => "has Carol as invite and Dan as None",
+}
+
 known_issues! { backlogs:
     a_send_after_a_restart_waits_for_a_plain_peers_backlog
         => "the first send waited for the backlog",
 }
 
 known_issues! { everyday_use:
-    a_deactivation_after_a_restore_leaves_every_room
-        => "the command succeeded with",
-    a_name_changed_after_a_restore_reaches_the_room
-        => "which has caught up",
-    an_email_address_is_handled_as_the_standards_say
-        => "folded address does not log in",
-    an_email_can_be_asked_for_under_r0
-        => "M_UNRECOGNIZED for",
-    a_bridge_can_count_its_one_time_keys
-        => "expected a map at line",
-    a_bridge_gets_a_kick_before_the_invite_that_follows_it
-        => "a running bridge got",
-    a_bridge_is_not_given_what_was_redacted_during_its_outage
-        => "s after the redaction the bridge came back and was given",
     a_bridge_is_told_of_a_returning_users_new_device
         => "no transaction names Bob as",
-    a_refused_item_keeps_back_no_event_of_an_outage
-        => "s after it was back and had pinged",
-    a_list_does_not_narrow_the_state_that_a_subscription_asks_for
-        => "a subscription to all the state of a room of three has the members",
     a_long_nickname_does_not_stop_a_rooms_threads_on_postgresql
         => "thread and /relations",
-    a_long_profile_in_cyrillic_can_be_fetched
-        => "asking for the profile/displayname gave",
-    a_progressive_photograph_of_24_megapixels_gets_a_thumbnail
-        => "the thumbnail gave",
     a_search_of_many_rooms_reaches_the_older_matches
         => "the search ends with",
-    an_alias_follows_an_upgrade_despite_a_restart
-        => "a minute after the restart the alias and the directory still lead to the old room",
-    sliding_sync_gives_sticky_events_if_asked_later
-        => "no answer has the room",
     a_kicked_users_element_encrypts_for_the_right_members
         => "unable to decrypt",
     synapses_users_stop_encrypting_for_devices_that_were_logged_out
         => "s client still has",
-    a_message_after_synapses_purge_arrives
-        => "four minutes after the link is back Sam",
-    a_room_gets_full_state_though_its_synapse_resident_leaves
-        => "both servers are up",
     a_denied_servers_words_reach_no_user
         => "spam as a reason",
-    a_user_who_blocks_invites_gets_server_notices
-        => "the command said",
-    redacting_a_user_reaches_what_nobody_has_scrolled_to
-        => "the command succeeded with",
-    a_badge_is_cleared_despite_a_gateways_hiccup
-        => "s after the gateway is back the phone",
-    a_mention_beside_a_few_kilobytes_of_json_counts
-        => "s notifications and highlights are",
-    a_restart_loses_no_mention_in_a_room_with_many_threads
-        => "a restart turned two rooms",
-    a_restart_pushes_nothing_that_was_said_while_a_room_was_muted
-        => "muted messages were pushed",
-    a_scheduled_message_marks_no_mention_as_read
-        => "Bob has read nothing",
-    changing_ones_name_often_drops_no_unread_mention
-        => "the unread mention counts as",
-    rooms_that_are_read_do_not_cut_another_rooms_count
-        => "unread messages count",
-    a_failover_after_a_restore_is_no_second_restore
-        => "after a clean failover",
-    a_start_after_a_killed_restore_serves_no_empty_server
-        => "registering her name gives",
-    an_import_repeats_no_to_device_message_that_a_client_has_had
-        => "Ada had had the messages",
-    one_large_file_does_not_take_the_cache_over_its_size
-        => "a cache of",
     a_banned_user_finds_no_later_message_by_search
         => "Bob reads a message from after his ban by",
     a_knocker_cannot_read_the_new_topic_of_a_closed_room
         => "who was never let in",
     a_late_reply_takes_its_place_in_its_thread
         => "the thread reads",
-    a_message_beside_a_join_that_lost_is_shown_after_a_rejoin
-        => "rooms six whole scrolls lacked the message",
-    scrolling_forward_from_a_link_has_both_sides_of_a_fork
-        => "the scroll reached the present without",
     a_redacted_join_in_version_8_does_not_split_the_members
         => "s later the newcomer lacks the members",
 }
 
-known_issues! { as_root:
-    a_restart_on_a_full_disk_gives_no_bare_io_error
-        => "it does not start",
-    reading_goes_on_if_a_token_is_due_on_a_full_disk
-        => "/refresh gives",
+fixed! { as_root:
+    a_restart_on_a_full_disk_gives_no_bare_io_error,
+    reading_goes_on_if_a_token_is_due_on_a_full_disk,
 }
 
 fixed! { disks:
@@ -196,6 +141,8 @@ fixed! { disks:
 }
 
 fixed! { interop:
+    messages_after_synapses_purge_arrive_in_a_silent_room,
+    a_message_after_synapses_purge_arrives,
     no_member_event_cuts_off_synapse_on_postgresql,
     a_real_client_stops_showing_what_was_withdrawn,
     a_running_client_goes_on_after_a_restore,
@@ -233,6 +180,7 @@ fixed! { joins:
     a_leave_ends_a_failed_join,
     a_restarted_server_vouches_for_nobody_whom_the_space_has_banned,
     a_restored_server_lets_no_banned_user_in,
+    a_room_gets_full_state_though_its_synapse_resident_leaves,
     a_join_beside_a_ban_is_answered,
     a_second_join_does_not_wait_for_its_ancestors,
     a_message_after_a_second_return_follows_its_senders_last,
@@ -241,6 +189,8 @@ fixed! { joins:
 }
 
 fixed! { reading:
+    a_message_beside_a_join_that_lost_is_shown_after_a_rejoin,
+    scrolling_forward_from_a_link_has_both_sides_of_a_fork,
     a_banned_user_cannot_read_the_reasons_of_later_redactions,
     a_newcomers_history_has_its_residents_absence,
     a_sticky_events_context_shows_no_hidden_past,
@@ -264,6 +214,11 @@ fixed! { backdating:
 }
 
 fixed! { redacted_copies:
+    a_redaction_during_an_absence_is_applied_through_a_later_resident,
+    a_redacted_redaction_is_applied_after_an_outage,
+    a_newcomer_takes_no_redacted_topic_from_synapse,
+    a_newcomer_takes_no_redacted_topic_from_a_witness,
+    a_redaction_during_an_absence_is_applied_through_synapse,
     a_newcomer_accepts_a_member_who_was_invited_by_email,
     a_newcomer_accepts_the_members_of_a_restricted_room_of_version_8,
     a_newcomer_has_the_names_of_the_latest_members,
@@ -283,19 +238,36 @@ fixed! { partitions:
 }
 
 fixed! { operating:
+    a_failover_after_a_restore_is_no_second_restore,
+    a_start_after_a_killed_restore_serves_no_empty_server,
+    an_import_repeats_no_to_device_message_that_a_client_has_had,
+    a_clock_that_jumps_ahead_expires_nothing,
+    nothing_is_acknowledged_beside_an_asynchronous_replica,
+    one_large_file_does_not_take_the_cache_over_its_size,
     a_key_that_is_rotated_right_after_an_import_is_retired,
     a_message_from_just_before_a_stop_expires_on_time,
     a_redacted_message_that_was_scheduled_leaves_the_disk,
     an_interrupted_migrate_leaves_no_stale_copy,
+    an_import_delivers_the_end_of_an_invite,
+    a_rotation_disowns_no_event_from_a_clock_that_was_ahead,
     the_disk_budget_outlasts_a_lost_connection_during_a_purge,
 }
 
 fixed! { notifications:
+    a_badge_is_cleared_despite_a_gateways_hiccup,
+    a_mention_beside_a_few_kilobytes_of_json_counts,
+    a_restart_loses_no_mention_in_a_room_with_many_threads,
+    a_restart_pushes_nothing_that_was_said_while_a_room_was_muted,
+    a_scheduled_message_marks_no_mention_as_read,
+    changing_ones_name_often_drops_no_unread_mention,
+    rooms_that_are_read_do_not_cut_another_rooms_count,
     a_deeply_nested_push_rule_erases_no_other,
     the_oldest_of_a_thousand_thread_receipts_is_kept,
 }
 
 fixed! { moderation:
+    redacting_a_user_reaches_what_nobody_has_scrolled_to,
+    a_user_who_blocks_invites_gets_server_notices,
     a_delayed_leave_cannot_reject_a_server_notice,
     a_denied_servers_invite_reaches_no_bridge,
     a_half_refused_admin_change_is_logged,
@@ -307,6 +279,9 @@ fixed! { moderation:
 }
 
 fixed! { invites:
+    a_ban_ends_the_invite_that_it_crosses,
+    a_declined_invite_does_not_come_back,
+    an_invite_comes_back_if_its_kick_loses,
     a_ban_ends_two_invites_that_crossed,
     a_rejection_outlasts_a_member_that_has_yet_to_hear_of_the_invite,
     a_rejection_reaches_the_room_though_the_inviter_has_left,
@@ -320,16 +295,30 @@ fixed! { encryption:
 }
 
 fixed! { clients:
+    a_list_does_not_narrow_the_state_that_a_subscription_asks_for,
+    a_long_profile_in_cyrillic_can_be_fetched,
+    a_progressive_photograph_of_24_megapixels_gets_a_thumbnail,
+    an_alias_follows_an_upgrade_despite_a_restart,
+    sliding_sync_gives_sticky_events_if_asked_later,
     a_new_login_under_an_old_device_id_loses_no_message,
     delayed_events_go_out_in_order_after_a_restart,
 }
 
 fixed! { bridges:
+    a_bridge_can_count_its_one_time_keys,
+    a_bridge_gets_a_kick_before_the_invite_that_follows_it,
+    a_bridge_is_not_given_what_was_redacted_during_its_outage,
+    a_refused_item_keeps_back_no_event_of_an_outage,
     new_users_join_the_first_rooms_despite_double_puppeting,
     no_transaction_id_is_used_again_after_a_clock_was_corrected,
 }
 
 fixed! { accounts:
+    a_deactivation_after_a_restore_leaves_every_room,
+    a_name_changed_after_a_restore_reaches_the_room,
+    a_reset_goes_to_the_spelling_that_was_confirmed,
+    an_email_address_is_handled_as_the_standards_say,
+    an_email_can_be_asked_for_under_r0,
     a_locked_user_cannot_refresh_their_tokens,
     a_locked_users_pusher_is_sent_nothing,
     a_logged_out_thief_cannot_act_through_a_delayed_event,
