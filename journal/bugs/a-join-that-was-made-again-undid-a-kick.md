@@ -8,4 +8,6 @@
 
 **The fix.** Each join is noted in `sent_joins` before it is sent, which costs a join one more commit. A join that is made again is given up if its template cites a member event that we have never seen. A join that an older build began has no such note, and is made again as before.
 
+**The cost.** A model testing the fix found that a join which no resident took is given up too, if its user has an unban that we never saw and the levels have changed meanwhile. From outside that template looks like one that cites a kick. The user was never told that they had joined, and can ask again.
+
 **The test.** `a_join_that_is_made_again_undoes_no_kick`.

@@ -137,7 +137,10 @@ pub(crate) async fn quarantine_in_room(
     media.set_quarantined(&uris, true).await?;
     if !is_whole {
         let why = format!("Files put in quarantine: {}. But {}", uris.len(), history::INCOMPLETE);
-        let error = MatrixError::new(StatusCode::BAD_GATEWAY, ErrorCode::Unknown, why);
+        let error = match room.status().state.is_partial() {
+            true => wade_rooms::Error::PartialState.into(),
+            false => MatrixError::new(StatusCode::BAD_GATEWAY, ErrorCode::Unknown, why),
+        };
         return Err(error.with_field("num_quarantined", uris.len()));
     }
     Ok(Json(json!({ "num_quarantined": uris.len() })))

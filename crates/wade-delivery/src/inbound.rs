@@ -20,11 +20,11 @@ use std::{
 };
 
 use futures_util::future::join_all;
-use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, ServerName};
+use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, RoomId};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::time;
-use wade_graph::{Body, Membership, RoomVersion, Unverified, Verified};
+use wade_graph::{Body, RoomVersion, Unverified};
 use wade_keys::{
     Refused, Route, WayIn,
     verify::{parse, usable},
@@ -39,7 +39,7 @@ pub use self::reminders::{Reminder, Reminders, Sighting};
 use self::{
     admission::Admission, joins::Joins, key_queue::KeyQueue, refusals::Refusals, spool::Spool,
 };
-use crate::outside::{Revived, follows, revived, standing};
+use crate::outside::{Revived, ends, follows, revived, standing};
 
 /// Less than senders wait for an answer.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -352,21 +352,5 @@ impl Inbox {
             return Ok(Some(event.id().to_owned()));
         }
         Ok(None)
-    }
-}
-
-/// From outside we cannot tell who has the power to remove whom. We believe the inviter's server, which
-/// could as well take the invite back. A knock's ID is known only to those who are in the room.
-fn ends(event: &Verified, standing: &wade_graph::Pdu, pusher: Option<&ServerName>) -> bool {
-    let inviters = standing.sender().server_name();
-    let is_inviters_word = event.sender().server_name() == inviters || pusher == Some(inviters);
-    let cites_it = event.auth_events().iter().any(|cited| cited == standing.id());
-    match event.membership() {
-        Some(Membership::Leave | Membership::Ban) if cites_it => {
-            is_inviters_word || standing.membership() == Some(Membership::Knock)
-        }
-        // It is no ancestor of the invite, and a ban wins against an invite that it has crossed.
-        Some(Membership::Ban) => is_inviters_word && event.depth() >= standing.depth(),
-        _ => false,
     }
 }

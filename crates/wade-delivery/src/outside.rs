@@ -48,16 +48,15 @@ pub(crate) fn revived(
     pdu: &RawValue,
     origin: &ServerName,
 ) -> Option<Revived> {
-    let (_, end) = parse_as(record.event_id.as_ref()?, &record.outside.as_ref()?.pdu)?;
-    let is_removal = matches!(record.membership, Membership::Leave | Membership::Ban)
-        && end.target() != Some(end.sender());
-    let cited = end.auth_events().iter().filter(|_| is_removal).find_map(|id| parse_as(id, pdu));
-    let (version, _) = cited.filter(|(_, invite)| {
-        invite.membership() == Some(Membership::Invite)
-            && (invite.room_id(), invite.target()) == (end.room_id(), end.target())
-            && invite.sender().server_name() == origin
-    })?;
-    Some(Revived { invite: Unverified::parse(version, pdu).ok()?, end: end.id().to_owned() })
+    let (version, end) = parse_as(record.event_id.as_ref()?, &record.outside.as_ref()?.pdu)?;
+    let invite = Unverified::parse(version, pdu).ok()?;
+    let claimed = invite.claimed();
+    let was_ended = claimed.membership() == Some(Membership::Invite)
+        && (claimed.room_id(), claimed.target()) == (end.room_id(), end.target())
+        && claimed.sender().server_name() == origin
+        && end.target() != Some(end.sender())
+        && ends(&end, claimed, Some(origin));
+    was_ended.then(|| Revived { invite, end: end.id().to_owned() })
 }
 
 /// [`outside_event`] for a knock that has not been answered.
@@ -107,4 +106,20 @@ async fn invite_or_knock(
         Ok(event.flatten().map(|event| (version, event.pdu.clone())))
     })
     .await
+}
+
+/// From outside we cannot tell who has the power to remove whom. We believe the inviter's server, which
+/// could as well take the invite back. A knock's ID is known only to those who are in the room.
+pub(crate) fn ends(event: &Pdu, standing: &Pdu, pusher: Option<&ServerName>) -> bool {
+    let inviters = standing.sender().server_name();
+    let is_inviters_word = event.sender().server_name() == inviters || pusher == Some(inviters);
+    let cites_it = event.auth_events().iter().any(|cited| cited == standing.id());
+    match event.membership() {
+        Some(Membership::Leave | Membership::Ban) if cites_it => {
+            is_inviters_word || standing.membership() == Some(Membership::Knock)
+        }
+        // It is no ancestor of the invite, and a ban wins against an invite that it has crossed.
+        Some(Membership::Ban) => is_inviters_word && event.depth() >= standing.depth(),
+        _ => false,
+    }
 }

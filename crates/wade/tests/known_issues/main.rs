@@ -157,6 +157,7 @@ fixed! { delivery:
 }
 
 fixed! { joins:
+    a_leave_ends_a_failed_rejoin,
     a_founder_returns_after_the_join_rule_has_changed,
     a_join_that_ends_late_keeps_the_settings_of_an_upgraded_room,
     a_join_that_is_made_again_undoes_no_kick,
@@ -274,6 +275,7 @@ fixed! { moderation:
 }
 
 fixed! { invites:
+    an_invite_comes_back_if_the_ban_that_crossed_it_is_lifted,
     a_ban_ends_the_invite_that_it_crosses,
     a_declined_invite_does_not_come_back,
     an_invite_comes_back_if_its_kick_loses,

@@ -155,7 +155,7 @@ impl Engine {
                 return Ok(());
             }
             self.departures.check(user);
-            if self.departures.has_ended(&event) {
+            if self.departures.has_ended(&self.buffer, &event)? {
                 return Ok(());
             }
         }

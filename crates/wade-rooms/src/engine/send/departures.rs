@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
-use wade_graph::{Draft, Event, EventIndex, Membership, Slot};
+use wade_graph::{Draft, Event, EventIndex, Graph, Membership, Slot};
 use wade_store::Batch;
 
 use super::kicks::{Kicks, Outcome};
@@ -30,10 +30,12 @@ struct Departure {
 
 impl Departure {
     /// Whether the user has come back since, by a join that we lost with a disk.
-    fn is_undone_by(self, join: &Event) -> bool {
-        // A leave is the last event that was stored before its departure.
-        let follows_leave = join.auth.iter().any(|cited| cited.0 + 1 == self.events_end.0);
-        join.index >= self.events_end && (join.origin_server_ts() > self.time || follows_leave)
+    fn is_undone_by(self, graph: &impl Graph<Error = Error>, join: &Event) -> Result<bool> {
+        // A leave is the last event that was stored before its departure, and has that one's date.
+        let last = join.auth.iter().find(|cited| cited.0 + 1 == self.events_end.0);
+        let last = last.map(|&cited| graph.event(cited)).transpose()?;
+        let follows_leave = last.is_some_and(|it| it.origin_server_ts() == self.time);
+        Ok(join.index >= self.events_end && (join.origin_server_ts() > self.time || follows_leave))
     }
 }
 
@@ -65,8 +67,12 @@ impl Departures {
     }
 
     /// Whether the user has left since `join`.
-    pub(crate) fn has_ended(&self, join: &Event) -> bool {
-        self.users.get(join.sender()).is_some_and(|it| !it.is_undone_by(join))
+    pub(crate) fn has_ended(
+        &self,
+        graph: &impl Graph<Error = Error>,
+        join: &Event,
+    ) -> Result<bool> {
+        self.users.get(join.sender()).map_or(Ok(false), |it| Ok(!it.is_undone_by(graph, join)?))
     }
 
     /// `user` has asked to join.
@@ -111,7 +117,7 @@ impl Engine {
             let member = self.current.state().event(&self.buffer, Slot::member(&user))?;
             let join = member.filter(|event| event.membership() == Some(Membership::Join));
             let Some(join) = join else { continue };
-            if !self.departures.has_ended(&join) {
+            if !self.departures.has_ended(&self.buffer, &join)? {
                 match self.weigh_kick(&user, &join)? {
                     Outcome::EndsIt => {}
                     Outcome::IsVoid => {

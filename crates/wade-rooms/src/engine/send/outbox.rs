@@ -130,13 +130,12 @@ impl Engine {
         };
         let (invite, end) = (self.buffer.event(invite)?, self.buffer.event(end)?);
         let (us, enders) = (&*self.identity.server_name, end.sender().server_name());
-        let follows_invite = end.auth.contains(&invite.index);
         let news = if new.event == invite.index {
-            // Its end has lost in a resolution.
-            follows_invite.then_some(&invite)
+            // Unless it is a new one, its end has lost in a resolution.
+            (!invite.auth.contains(&end.index)).then_some(&invite)
         } else {
             // One of ours that follows the invite is on its way there already.
-            (enders != us || !follows_invite).then_some(&end)
+            (enders != us || !end.auth.contains(&invite.index)).then_some(&end)
         };
         if let Some((news, server)) = news.zip(invite.target().map(|user| user.server_name()))
             && invite.sender().server_name() == us

@@ -304,7 +304,9 @@ async fn admin(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
             (Acts, operator.put(&about(room), json!({ "block": false })).await)
         }
         "POST /v1/room/{room_id}/media/quarantine" | "POST /v1/user/{user_id}/redact" => {
-            (Acts, operator.post(&about(room), json!({ "rooms": [] })).await)
+            // A quarantine takes what it finds, and says that there may be more. A redaction says so in its status.
+            let conduct = if route.ends_with("/redact") { Acts } else { Refused };
+            (conduct, operator.post(&about(room), json!({ "rooms": [] })).await)
         }
         // It goes by our own users' records. The scene's room is still needed.
         "DELETE /v1/rooms/{room_id}" | "DELETE /v2/rooms/{room_id}" => {
