@@ -118,6 +118,15 @@ impl Batch {
         );
     }
 
+    /// For an event that is being scheduled: a logout may come between its request and its commit.
+    pub fn drop_event_unless_logged_in(&mut self, id: &str) {
+        self.push(
+            "DELETE FROM delayed_events WHERE delay_id = ?1 AND NOT EXISTS (SELECT 1 FROM devices
+                 WHERE user_id = delayed_events.user_id AND device_id = delayed_events.device_id)",
+            params![id],
+        );
+    }
+
     pub fn restart_delayed_event(&mut self, event: &DelayedEvent, now: u64) {
         let sql = "UPDATE delayed_events SET since = ?2, due = ?3 WHERE delay_id = ?1";
         self.push(sql, params![&*event.id, now, now + event.delay]);

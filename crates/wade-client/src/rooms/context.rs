@@ -18,7 +18,7 @@ use wade_store::Store;
 use super::{
     StateWait,
     excerpts::{self, Side},
-    no_such_event, not_in_room, require_access,
+    no_such_event, not_in_room, require_access, settled,
 };
 use crate::{
     reading::{Bookmark, ClientEvent, Context, Listing, Token, Viewer, stream},
@@ -171,16 +171,24 @@ pub(crate) async fn context(
     Ok(stream(response.await?))
 }
 
-/// We know the whole state at no event from before our join, nor at one that came during partial
+/// We know the whole state at no event from before our join, nor at any until the room has full
 /// state. The latest state that the user may see then stands in for it.
 fn state_at(viewer: &Viewer, place: LogIndex) -> Result<RoomState> {
     let latest = viewer.reach()?.ok_or_else(not_in_room)?;
     let next =
         viewer.view.log(place..latest.log_end, Direction::Forward, Display::Hidden, 1)?.pop();
-    let next = next.filter(|next| next.log_index == place && !next.state.is_partial());
-    let Some(next) = next else { return Ok(latest.state) };
+    let state = match next.filter(|next| next.log_index == place) {
+        Some(next) if !next.state.is_partial() => next.state,
+        Some(next) if !next.is_backfilled() && !latest.state.is_partial() => {
+            match settled::of_nearest_event(&viewer.view, place) {
+                Err(Error::PartialState) => return Ok(latest.state),
+                settled => RoomState::Full(settled?),
+            }
+        }
+        _ => return Ok(latest.state),
+    };
     // Some events are shown whatever the history visibility, and their state is not.
-    let then = Mark { log_end: place, state: next.state, ..latest };
+    let then = Mark { log_end: place, state, ..latest };
     Ok(if viewer.may_see_state_at(then)? { then.state } else { latest.state })
 }
 

@@ -110,7 +110,8 @@ async fn add(
             format!("The delay may be {LONGEST_DELAY_MS} ms at most"),
         ));
     }
-    let (sender, room_id, kind) = (session.user_id, request.path_arg(0)?, request.path_arg(1)?);
+    let (sender, room_id, kind) =
+        (session.user_id.clone(), request.path_arg(0)?, request.path_arg(1)?);
     let scope = scheduler.transaction_scope(&sender, &session.device_id).await?;
     let made_by = json!([sender, scope, room_id, kind, transaction]);
     let id = hex::encode(&Sha256::digest(made_by.to_string())[..16]);
@@ -131,7 +132,7 @@ async fn add(
         outcome: None,
     };
     check(&rooms, &event).await?;
-    Ok(Json(json!({ "delay_id": scheduler.add(event, &session.device_id).await? })))
+    Ok(Json(json!({ "delay_id": scheduler.add(event, &session).await? })))
 }
 
 /// Refuses what could not be sent now, and what takes more than sending.

@@ -21,6 +21,7 @@ mod scheduler;
 pub(crate) mod search;
 mod search_pages;
 pub(crate) mod send;
+mod settled;
 pub(crate) mod state;
 mod state_wait;
 mod successors;

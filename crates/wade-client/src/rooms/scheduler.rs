@@ -12,7 +12,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::{sync::Notify, time::sleep};
 use wade_accounts::Accounts;
-use wade_graph::{Draft, Graph, Membership};
+use wade_graph::{Draft, Membership};
 use wade_http::{MatrixError, Result};
 use wade_limits::users::{FINALISED_EVENTS, SCHEDULED_EVENTS};
 use wade_rooms::{ClientTransaction, Rooms};
@@ -22,8 +22,11 @@ use wade_store::{
 };
 use wade_tasks::{Turns, spawn_service};
 
-use super::{Notices, StateWait, content_from, find, send::send};
-use crate::{rate_limit::Limiters, reading::DELAYED_SCOPE, suspension};
+use super::{
+    Notices, StateWait, content_from, find,
+    send::{send, sent_under},
+};
+use crate::{rate_limit::Limiters, reading::DELAYED_SCOPE, session::Session, suspension};
 
 const SENT_AT_ONCE: u64 = 1024;
 const RETRY_AFTER: Duration = Duration::from_secs(2);
@@ -99,7 +102,7 @@ impl Scheduler {
     }
 
     /// `event` has the digest of its request for an ID. Gives its whole ID, which ends in a secret.
-    pub(super) async fn add(&self, mut event: DelayedEvent, device: &DeviceId) -> Result<String> {
+    pub(super) async fn add(&self, mut event: DelayedEvent, session: &Session) -> Result<String> {
         let (_turn, sender) =
             (self.turns.take(event.sender.to_string()).await, event.sender.clone());
         if let Some(id) = self.made_by(&sender, &event.id).await? {
@@ -113,11 +116,17 @@ impl Scheduler {
             return Err(MatrixError::limit_exceeded(until_the_next));
         }
         let mut batch = Batch::default();
-        batch.schedule_event(event, device);
+        batch.schedule_event(event, &session.device_id);
+        if session.device().is_ok() {
+            batch.drop_event_unless_logged_in(&id);
+        }
         // Even a commit that fails may have reached the disk.
         let outcome = self.store.commit(batch).await;
         self.added.notify_one();
-        Ok(outcome.map(|_| id)?)
+        outcome?;
+        let why = "The device has been logged out";
+        let kept = self.get(&id).await?.map(|_| id);
+        kept.ok_or_else(|| MatrixError::new(StatusCode::UNAUTHORIZED, "M_UNKNOWN_TOKEN", why))
     }
 
     async fn get(&self, id: &str) -> Result<Option<DelayedEvent>> {
@@ -176,7 +185,7 @@ impl Scheduler {
             let now = now();
             let wait =
                 soonest.iter().find(|it| it.due > now).map(|it| LONGEST_SLEEP_MS.min(it.due - now));
-            for id in next_in_line(soonest, now) {
+            for id in next_in_line(&self.rooms, soonest, now) {
                 if begun.insert(id.clone()) {
                     sending.push(async {
                         if let Err(error) = self.send_if_due(&id).await {
@@ -232,15 +241,8 @@ impl Scheduler {
     }
 
     async fn sent_as(&self, event: &DelayedEvent) -> Result<Option<OwnedEventId>> {
-        let (Some(room), transaction) = (self.rooms.get(&event.room_id), transaction_of(event))
-        else {
-            return Ok(None);
-        };
-        room.read(move |view| {
-            let index = view.store().event_of_transaction(view.number(), &transaction)?;
-            index.map(|index| Ok(view.event(index)?.id().to_owned())).transpose()
-        })
-        .await
+        let Some(room) = self.rooms.get(&event.room_id) else { return Ok(None) };
+        sent_under(&room, transaction_of(event)).await
     }
 
     async fn finalise(&self, event: &DelayedEvent, mut outcome: Value) -> Result<()> {
@@ -256,11 +258,19 @@ impl Scheduler {
 }
 
 /// The IDs of the events that are due and wait for no other. In its room, an event follows the
-/// earlier ones of its sender, and those that set the same state.
-fn next_in_line(soonest: Vec<Scheduled>, now: u64) -> Vec<String> {
+/// earlier ones of its sender, and those that set the same state. Under partial state a change
+/// of members or powers may have to wait, and so holds up only others of its kind.
+fn next_in_line(rooms: &Rooms, soonest: Vec<Scheduled>, now: u64) -> Vec<String> {
     let (mut senders, mut slots, mut next) = (HashSet::new(), HashSet::new(), Vec::new());
+    let mut moderators = HashSet::new();
     for Scheduled { id, due, sender, room_id, kind, state_key } in soonest {
-        let is_first_of_sender = senders.insert((room_id.clone(), sender));
+        let may_wait = matches!(&*kind, "m.room.member" | "m.room.power_levels")
+            && rooms.get(&room_id).is_some_and(|room| room.status().state.is_partial());
+        let line = (room_id.clone(), sender);
+        let is_first_of_sender = match may_wait {
+            true => moderators.insert(line.clone()) && !senders.contains(&line),
+            false => senders.insert(line),
+        };
         let is_first_in_slot = state_key.is_none_or(|key| slots.insert((room_id, kind, key)));
         if due <= now && is_first_of_sender && is_first_in_slot {
             next.push(id);

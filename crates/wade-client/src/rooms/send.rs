@@ -9,7 +9,7 @@ use ruma::{
     events::{StateEventType, TimelineEventType},
 };
 use wade_federation::Remote;
-use wade_graph::{AuthEvents, Draft, Membership, ServerAcl, Slot};
+use wade_graph::{AuthEvents, Draft, Graph, Membership, ServerAcl, Slot};
 use wade_http::{Incoming, MatrixError, Result};
 use wade_index::Indexer;
 use wade_rooms::{ClientTransaction, Room, Rooms, View};
@@ -53,12 +53,12 @@ pub(crate) async fn redact(
     request: redact::Request,
 ) -> Result<redact::Response> {
     let room = find(&rooms, &request.room_id).await?;
-    if session.is_suspended {
+    let transaction = transaction(&session, format!("redact/{}", request.event_id), request.txn_id);
+    if session.is_suspended && sent_under(&room, transaction.clone()).await?.is_none() {
         let target = request.event_id.clone();
         let target = room.read(move |view| view.find(&target)).await?;
         target.filter(|it| it.sender() == session.user_id).ok_or_else(suspension::refusal)?;
     }
-    let transaction = transaction(&session, format!("redact/{}", request.event_id), request.txn_id);
     let draft = Draft {
         sender: session.user_id,
         kind: TimelineEventType::RoomRedaction,
@@ -169,9 +169,24 @@ pub(super) async fn send(
     transaction: ClientTransaction,
 ) -> Result<OwnedEventId> {
     if draft.kind == TimelineEventType::RoomRedaction {
+        // A repeat is answered even if its sender could no longer redact.
+        if let Some(id) = sent_under(room, transaction.clone()).await? {
+            return Ok(id);
+        }
         draft = room.read(|view| check_redaction(view, &draft).map(|()| draft)).await?;
     }
     state_wait.send(room, draft, Some(transaction)).await
+}
+
+pub(super) async fn sent_under(
+    room: &Room,
+    transaction: ClientTransaction,
+) -> Result<Option<OwnedEventId>> {
+    room.read(move |view| {
+        let index = view.store().event_of_transaction(view.number(), &transaction)?;
+        index.map(|index| Ok(view.event(index)?.id().to_owned())).transpose()
+    })
+    .await
 }
 
 /// Other servers apply any redaction of ours to any of our users' events, so only we can stop

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use http::{StatusCode, header::USER_AGENT};
 use ruma::{
     api::{
-        Direction,
         client::{
             membership::{get_member_events::v3 as members, joined_members::v3 as joined_members},
             state::{
@@ -19,12 +18,12 @@ use ruma::{
 };
 use serde::Serialize;
 use serde_json::value::to_raw_value;
-use wade_graph::{Entry, FullState, Lookup, Membership, Prefix, Slot, State};
+use wade_graph::{Entry, Graph, Lookup, Membership, Prefix, Resolution, Slot, State};
 use wade_http::{Incoming, JsonStream, MatrixError, Result};
-use wade_rooms::{Display, Error, LogIndex, Mark, Room, Rooms, View};
+use wade_rooms::{Mark, Room, Rooms, View};
 use wade_store::Store;
 
-use super::{StateWait, find, interim::FromState, not_in_room};
+use super::{StateWait, find, interim::FromState, not_in_room, settled};
 use crate::{
     reading::{Context, JoinedMembers, Listing, Token, Viewer, stream},
     session::Session,
@@ -50,11 +49,14 @@ async fn one_entry(
     let slot = Slot::new(&request.event_type.to_string(), &request.state_key);
     let mark = reach(room, &session, None).await?;
     let state = match room.read(move |view| view.lookup(mark.state, slot)).await? {
-        Lookup::Unknown => full_state(state_wait, room, &session, None).await?.state(),
-        Lookup::Found(_) | Lookup::Absent => mark.state.known(),
+        Lookup::Unknown => full_state(state_wait, room, &session, None).await?,
+        Lookup::Found(_) | Lookup::Absent => mark.state.known().into(),
     };
     room.read(move |view| {
-        let event = state.event(view, slot)?;
+        let event = match state.edits.get(&slot) {
+            Some(edit) => edit.map(|entry| view.event(entry.event)).transpose()?,
+            None => state.base.event(view, slot)?,
+        };
         let event = event.ok_or_else(|| MatrixError::not_found("The room has no such state"))?;
         let event = Viewer::new(view, session)?.present_state(event)?;
         Ok(get_one::Response::new(match request.format {
@@ -106,6 +108,7 @@ pub(crate) async fn members(
         // Nobody else is refused, since matrix-rust-sdk cannot look up one member without the list.
         if is_a_browser(&incoming) && lazy_devices.includes(&session) {
             let (is_wanted, most) = (is_wanted.clone(), settings.max_members_for_browsers);
+            let state = state.base;
             room.read(move |view| refuse_a_crowd(view, state, is_wanted, most)).await?;
         }
         Ok(stream(Response {
@@ -124,7 +127,7 @@ fn is_a_browser(incoming: &Incoming) -> bool {
 /// or to know who reads a closed room.
 fn refuse_a_crowd(
     view: &View,
-    state: FullState,
+    state: State,
     is_wanted: impl Fn(&Entry) -> bool,
     most: u32,
 ) -> Result<()> {
@@ -174,15 +177,18 @@ pub(crate) async fn joined_members(
 async fn list(
     room: &Room,
     session: Session,
-    state: FullState,
+    Resolution { base, edits }: Resolution,
     within: Prefix,
     is_wanted: impl Fn(&Entry) -> bool + Send + 'static,
 ) -> Result<Listing> {
     room.read(move |view| {
         let mut events = Vec::new();
-        for entry in state.entries(view, within) {
-            events.extend(Some(entry?).filter(&is_wanted).map(|entry| entry.event));
+        for entry in base.entries(view, within) {
+            let entry = Some(entry?).filter(|entry| !edits.contains_key(&entry.slot));
+            events.extend(entry.filter(&is_wanted).map(|entry| entry.event));
         }
+        let edited = edits.into_values().flatten().filter(|entry| within.contains(&entry.slot));
+        events.extend(edited.filter(&is_wanted).map(|entry| entry.event));
         Ok(Listing::new(&Viewer::new(view, session)?, events, Context::Alone))
     })
     .await
@@ -223,32 +229,15 @@ async fn full_state(
     room: &Room,
     session: &Session,
     at: Option<Token>,
-) -> Result<FullState> {
+) -> Result<Resolution> {
     if let Some(state) = reach(room, session, at).await?.state.full() {
-        return Ok(state);
+        return Ok(state.state().into());
     }
     state_wait.full_state(room).await?;
     // The correction may have changed what the user may know.
     let mark = reach(room, session, at).await?;
     match mark.state.full() {
-        Some(state) => Ok(state),
-        None => Ok(room.read(move |view| settled_at(view, mark.log_end)).await?),
+        Some(state) => Ok(state.state().into()),
+        None => Ok(room.read(move |view| settled::of_all_heads(view, mark.log_end)).await?),
     }
-}
-
-/// A mark made during partial state stays partial, but the events beside it have been settled.
-fn settled_at(view: &View, place: LogIndex) -> Result<FullState, Error> {
-    let settled = |range, direction| -> Result<_, Error> {
-        let Some(entry) = view.log(range, direction, Display::Live, 1)?.pop() else {
-            return Ok(None);
-        };
-        Ok(view.meta(entry.event.index)?.full_states())
-    };
-    // The state of a later participation is not for a user who was gone by then.
-    let end = LogIndex::floor_of(place.participation().saturating_add(1));
-    let state = match settled(LogIndex::MIN..place, Direction::Backward)? {
-        Some((_, after)) => Some(after),
-        None => settled(place..end, Direction::Forward)?.map(|(before, _)| before),
-    };
-    state.ok_or(Error::PartialState)
 }

@@ -284,6 +284,12 @@ fixed! { encryption:
 }
 
 fixed! { clients:
+    a_redaction_can_be_repeated_after_a_demotion,
+    the_context_of_a_message_from_partial_state_has_the_state_of_its_time,
+    members_at_a_token_from_partial_state_have_both_sides_of_a_fork,
+    no_list_of_state_gives_a_newcomer_an_erased_users_name,
+    a_delayed_ban_that_waits_holds_up_no_other_delayed_event,
+    a_delayed_event_that_races_a_logout_ends_with_it,
     false_dates_hide_no_match_from_a_search,
     no_long_text_or_nul_breaks_wade_on_postgresql,
     a_search_of_many_rooms_reaches_the_older_matches,
