@@ -150,6 +150,7 @@ impl Store {
         let sql = in_order!(
             "DESC",
             "rel_type = 'm.thread'",
+            "relations AS r",
             "moved_rows AS moved JOIN relations AS r ON r.parent =
                  (SELECT parent FROM relations WHERE room = ?1 AND log_index = moved.log_index LIMIT 1)"
         );
