@@ -171,6 +171,9 @@ async fn a_user_whose_authoriser_was_banned_meanwhile_is_out_at_home_too() {
         (!rooms["joined_rooms"].as_array().unwrap().contains(&json!(room))).then_some(())
     };
     eventually("they are out", is_out).await;
+    home.user.join(room, hub.name()).await;
+    has_membership(&hub.user, room, &home.user, "join").await;
+    converge(&home.user, &hub.user, room).await;
 }
 
 /// The hub sets the join aside with the ban of its inviter, but would authorise another itself.
