@@ -145,9 +145,36 @@ fn email(routes: Api) -> Api {
         .serve(email::list)
         .amending(amendments::auth, |routes| routes.serve(email::add))
         .serve(email::delete)
-        .serve_raw(Method::POST, email::REQUEST_TO_ADD_PATH, email::request_token)
-        .serve_raw(Method::POST, email::REQUEST_TO_REGISTER_PATH, email::request_token)
-        .serve_raw(Method::POST, email::REQUEST_TO_RESET_PATH, email::request_token)
+        .serve_raw(
+            Method::POST,
+            "/_matrix/client/r0/account/3pid/{medium}/requestToken",
+            email::request_token,
+        )
+        .serve_raw(
+            Method::POST,
+            "/_matrix/client/v3/account/3pid/{medium}/requestToken",
+            email::request_token,
+        )
+        .serve_raw(
+            Method::POST,
+            "/_matrix/client/r0/account/password/{medium}/requestToken",
+            email::request_token,
+        )
+        .serve_raw(
+            Method::POST,
+            "/_matrix/client/v3/account/password/{medium}/requestToken",
+            email::request_token,
+        )
+        .serve_raw(
+            Method::POST,
+            "/_matrix/client/r0/register/{medium}/requestToken",
+            email::request_token,
+        )
+        .serve_raw(
+            Method::POST,
+            "/_matrix/client/v3/register/{medium}/requestToken",
+            email::request_token,
+        )
         .serve_raw(Method::GET, email_pages::CONFIRM_PATH, email_pages::confirm)
         .serve_raw(Method::POST, email_pages::CONFIRM_PATH, email_pages::confirm)
         .serve_raw(Method::GET, FORGOTTEN_PASSWORD_PATH, email_pages::forgotten)
@@ -172,7 +199,7 @@ fn encryption(routes: Api) -> Api {
         .serve(encryption::backups::delete_one)
         .amending(amendments::auth, |routes| routes.serve(encryption::cross_signing::upload_keys))
         .serve(encryption::cross_signing::upload_signatures)
-        .serve(encryption::keys::upload)
+        .amending(amendments::without_nulls, |routes| routes.serve(encryption::keys::upload))
         .serve(encryption::keys::query)
         .serve(encryption::keys::claim)
         .serve(encryption::keys::changes)

@@ -25,7 +25,7 @@ pub struct SentJoin {
     pub auth_events: Vec<OwnedEventId>,
 }
 
-/// The end of an invite or a knock, which the room has yet to be told of.
+/// The end of an invite, of a knock or of a stay in a purged room, which the room has yet to be told of.
 #[derive(Clone, Debug)]
 pub struct UnheardLeave {
     pub room: OwnedRoomId,

@@ -4,7 +4,7 @@ use ruma::{OwnedUserId, UserId};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use wade_accounts::{Accounts, Role, Sessions};
-use wade_client::{Closing, Memberships, Profiles};
+use wade_client::{Closing, Profiles};
 use wade_email::{Email, Emails};
 use wade_http::{Incoming, Json, MatrixError, Result};
 use wade_store::{Store, accounts::ProfileChange};
@@ -12,7 +12,7 @@ use wade_store::{Store, accounts::ProfileChange};
 use super::{find, list::describe_alone, named, standing::Restriction};
 use crate::admin::Admin;
 
-/// What is left out stays as it is. The last is Synapse's, and can only be empty here.
+/// What is left out stays as it is. The last two are Synapse's, and can only be empty here.
 #[derive(Deserialize)]
 struct Changes {
     password: Option<String>,
@@ -24,6 +24,7 @@ struct Changes {
     locked: Option<bool>,
     threepids: Option<Vec<ThirdPartyId>>,
     user_type: Option<String>,
+    external_ids: Option<Vec<serde::de::IgnoredAny>>,
 }
 
 #[derive(Deserialize)]
@@ -44,20 +45,18 @@ impl Changes {
 
 /// Creates the account if there is none.
 pub(crate) async fn put(
-    (store, accounts, sessions, profiles, memberships, closing): (
-        Store,
-        Accounts,
-        Sessions,
-        Profiles,
-        Memberships,
-        Closing,
-    ),
+    (store, accounts, sessions, profiles, closing): (Store, Accounts, Sessions, Profiles, Closing),
     admin: Admin,
     request: Incoming,
 ) -> Result<Json<Value>> {
     let (user, changes): (OwnedUserId, Changes) = (request.path_arg(0)?, request.json()?);
     if changes.user_type.is_some() {
         return Err(MatrixError::invalid_param("This server has no types of user"));
+    }
+    if changes.external_ids.as_ref().is_some_and(|ids| !ids.is_empty()) {
+        let why =
+            "`external_ids` cannot be set. A provider's `link_existing_accounts` links accounts";
+        return Err(MatrixError::invalid_param(why));
     }
     let emails = changes.emails()?;
     let unless_empty = |text: String| Some(text).filter(|text| !text.is_empty());
@@ -78,7 +77,7 @@ pub(crate) async fn put(
     }
     let outcome: Result<()> = async {
         if let Some(emails) = emails {
-            let is_kept = |address: &str| emails.iter().any(|it| it.as_str() == address);
+            let is_kept = |address: &str| emails.iter().any(|it| it.is(address));
             Emails(store.clone()).change(&user, is_kept, &emails).await?;
         }
         if let Some(password) = changes.password {
@@ -89,10 +88,9 @@ pub(crate) async fn put(
         }
         for change in name.into_iter().chain(avatar) {
             profiles.change(&user, change).await?;
-            memberships.announce_profile(&user).await?;
         }
         if changes.deactivated == Some(true) {
-            closing.by_an_admin(&user, false).await?;
+            closing.close(&user, false).await?;
         }
         if let Some(is_locked) = changes.locked.filter(|&it| it != was_locked) {
             Restriction::Lock.set(&sessions, &admin, &user, is_locked).await?;
@@ -138,7 +136,7 @@ pub(crate) async fn deactivate(
         erase: bool,
     }
     let (user, Body { erase }) = (named(&store, &request).await?.user_id, request.json()?);
-    closing.by_an_admin(&user, erase).await?;
+    closing.close(&user, erase).await?;
     admin.did(format_args!("has {} {user}", if erase { "erased" } else { "deactivated" }));
     Ok(Json(json!({ "id_server_unbind_result": "success" })))
 }
