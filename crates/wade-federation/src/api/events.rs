@@ -117,10 +117,12 @@ pub(crate) async fn missing_events(
             parents.extend(view.find(id)?.iter().flat_map(|event| event.prev_events()).cloned());
         }
         let theirs = earliest_events.into_iter().chain(latest_events).collect();
-        let events = walk_back(view, &parents, theirs, limit)?.into_iter().rev();
+        let events = walk_back(view, &parents, theirs, limit)?;
+        let is_too_shallow = |event: &Event| event.depth() < u64::from(min_depth);
         // After a purge Synapse names the depth that it kept, and yet drops an event without its parents.
-        let events = events
-            .filter(|it| it.depth() >= min_depth.into() || parents.iter().any(|id| id == it.id()));
+        let needs_more =
+            events.iter().any(|it| is_too_shallow(it) && parents.iter().any(|id| id == it.id()));
+        let events = events.into_iter().rev().filter(|it| needs_more || !is_too_shallow(it));
         events.filter_map(|event| as_seen_by(view, server, event).transpose()).collect()
     };
     let read = read_until_removal(&rooms, &room_id, &origin, read);
@@ -148,7 +150,7 @@ pub(crate) async fn backfill(
                 return Err(wade_rooms::Error::PartialState.into());
             }
             let copy = as_seen_by(view, server, event.clone())?;
-            if copy.is_none() && view.lacks_state_for(server, &event)? {
+            if copy.is_none() && view.awaits_state_for(server, &event)? {
                 stateless = Some(event.index);
                 break;
             }

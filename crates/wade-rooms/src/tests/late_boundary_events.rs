@@ -133,3 +133,23 @@ fn a_lagging_servers_branch_below_our_join_is_walked_once_however_many_events_ci
     server.restart();
     assert!(server.engine.count_predecessors(&citer).unwrap() > 50, "the branch is below the join");
 }
+
+/// Its server had yet to hear of our join, and so did not push it.
+#[test]
+fn a_message_that_crosses_our_join_reaches_a_sync_though_its_servers_clock_is_slow() {
+    use super::latecomers::{MALLORY, ada_joins, chatter, room};
+    let mut model = room();
+    let (fork, then) = (model.heads(), model.clock);
+    model.clock += 70_000;
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    model.clock = then;
+    let first = model.add_after(message(MALLORY, "Hello"), &fork, &[]);
+    let second = model.add(message(MALLORY, "Anybody there?"));
+
+    server.push(&model, &second);
+    server.resync(&model);
+
+    assert!(server.shown(Display::Live).ends_with(&[first, second]));
+}
