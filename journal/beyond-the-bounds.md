@@ -1,11 +1,12 @@
 # Beyond the bounds
 
 Four bugs came from bounds that a long partition passes. This table holds others against ruling 27. It comes from reading, in part only of the lines that use a bound.
-It is not complete: most bounds of wade-resync, wade-delivery and wade-federation, and many of wade-rooms, have not been examined.
+For wade-resync, wade-delivery and wade-federation it has the constants that cut a list short, in groups. Some of wade-rooms' have not been examined.
 
 | bound | beyond it | keeps the ruling |
 |---|---|---|
 | the walks of `removed_senders` and `crossed_redactions` | there is no bound now | yes |
+| the tips that may be overlooked heads, the changes of name in a stay, the members that show how long a server has been here, and the walks of an excerpt | there is [no bound now](bugs/small-bounds-hid-branches-and-messages.md) | yes |
 | `hidden_rows`, 2,048 | rows move to other records | yes |
 | `MAX_WAIT_IN_ROWS`, for a server that we counted in | it waits for the merge | yes |
 | `LONGEST_FORK`, for a page | states are asked for, unless the giver would have withheld | yes |
@@ -18,7 +19,6 @@ It is not complete: most bounds of wade-resync, wade-delivery and wade-federatio
 | `MAX_RIVALS`, 8 | further states are not tested together | no |
 | `REACH` of `senders_who_were_out`, 32 member events | messages stay hidden | no |
 | `MAX_APPLIED`, 32 auth events | the event may soft-fail | no |
-| `MOST_TIPS`, 32 | further tips are not looked into | no |
 | `MOST_BRIDGES` and `MOST_UNDONE`, 8 | the rest are not looked at | no |
 | `MAX_REVIEWED`, 16 | older told states are not reviewed | no |
 | `MAX_GUESSES`, 256 | no witness is asked about the oldest | no |
@@ -26,3 +26,44 @@ It is not complete: most bounds of wade-resync, wade-delivery and wade-federatio
 | `MAX_FORGONE`, 16,384 | the event is not sought | no |
 | `backdated`, 256 senders of 1,000 events | the rest come back only by being anchored | no |
 | `MAX_REPLAYED`, 20,000 changes | only a server of the earlier state lifts the seal | only while one lives |
+| `FRONTIER_LIMIT` and `WIDEST_CUT`, 500 branches of history | further branches are not followed | no |
+
+## wade-resync
+
+| bound | beyond it | keeps the ruling |
+|---|---|---|
+| sizes of chunks, records and pages | the answer is refused, or the rest is asked for again | yes |
+| events or states in one request, such as `MAX_ASKED`, `SINGLY_PER_ATTEMPT` and `SOUGHT_IN_A_ROUND` | the next round goes on | yes |
+| seeders, favourites and holders of content | others are drawn later | yes |
+| `MAX_HEADS`, 100 | a crowd is merged, and then the rest are named | yes |
+| `DENIALS`, 3 servers | an event is set aside, and its state is still sought | yes |
+| `WITNESSES_ASKED` and `MEMBERS_ASKED`, 3 | the state does without the event, which is still sought | in the end |
+| `FEWEST_ASKED`, 3, and `ASKED_FOR_AN_ACL`, 32 | a whole copy that only another member has is not found | no |
+| `MAX_WAITING_DISPUTES`, 8 | a further server's dispute is dropped | only if it is raised again |
+| `MAX_ASKED_FOR`, 64 doubtful events | the rest stay in doubt | no |
+| `SERVERS_TO_TRY`, 8, for a whole history | a told state is not replaced by a derived one | no |
+
+## wade-delivery
+
+| bound | beyond it | keeps the ruling |
+|---|---|---|
+| `MAX_FETCHED_HEADS`, tips in one push, `MAX_ROUNDS`, `MAX_TOLD` and `MAX_CLAIMS` | the next visit goes on | yes |
+| gossip's neighbours, strangers and seen events; delegates' reserves and shares | the event comes by another way, or twice | yes |
+| the spool's pages, and ancestors that are fetched ahead | the rest come later | yes |
+| `MAX_ROOMS` in a receipt, and open reminders | a lost room waits for the next reminder | yes |
+| `MAX_ENDORSED`, 128 servers | no moderator signs ahead for the others' keys | only while those live |
+| `MOST_FETCHED`, 8 of a peer's heads after a lost disk | further old branches are not searched for our last event | no |
+
+## wade-federation
+
+| bound | beyond it | keeps the ruling |
+|---|---|---|
+| PDUs, EDUs and key queries in a request | an error | yes |
+| events, heads and states in an answer | the peer asks again for the rest | yes |
+| key hints, the feed and the sweep | keys and history come the slow way | yes |
+| `SERVERS_TO_TRY`, 5, and `MAX_ASKED_FOR_CONTENT`, 12, for history | the gap stays open, and content is sought in the background | yes |
+| `MOST_PAGES` of an excerpt | the token leads on | yes |
+| `MAX_SERVERS`, 20 residents | the join fails, and nothing is acknowledged | yes |
+| `SERVERS_TO_TRY`, 3, for a date | the nearest event may be missed | no |
+| `MOST_ROUNDS`, 8, for branches that a page leaves out | that server is taken to lack them | no |
+| `MAX_ASKED_ABOUT`, 16 unproven events | a rival past may go unnoticed | no |

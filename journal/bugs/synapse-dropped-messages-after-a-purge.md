@@ -6,7 +6,7 @@
 
 **The cause.** It drops a pushed event whose parents it cannot get. It asks for those with the depth that it has kept as `min_depth`, and we left them out. Repair took its 200 for proof, and never pushed them again.
 
-**The fix.** `/get_missing_events` gives the direct parents whatever their depth. If a plain peer's heads still lack one of ours after a push, repair asks it for that event.
+**The fix.** `/get_missing_events` disregards `min_depth` if that would leave out a direct parent. If a plain peer's heads still lack one of ours after a push, repair asks it for that event.
 If it denies having it, we push again and follow the head with a dummy event, since Synapse keeps what it has fetched itself.
 
 **The tests.** The stories `a-message-after-synapses-purge-arrives` and `messages-after-synapses-purge-arrive-in-a-silent-room`.

@@ -2,9 +2,11 @@
 //! wakes everybody who shares a room with the user.
 
 mod devices;
+mod joins;
+mod restarts;
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
     time::Duration,
 };
@@ -71,6 +73,8 @@ struct Users {
     by_id: HashMap<OwnedUserId, Entry>,
     /// Each user once, by the serial number of their latest change.
     by_serial: BTreeMap<u64, OwnedUserId>,
+    /// Those who have changed or been forgotten since the last [`Presence::save`].
+    unsaved: BTreeSet<OwnedUserId>,
 }
 
 struct Entry {
@@ -100,6 +104,7 @@ impl Presence {
         let presence = Self(Arc::new(Shared { us, mode, store, sharing, users: Mutex::default() }));
         if mode == PresenceMode::On {
             spawn_service("presence expiry", presence.clone().expire());
+            spawn_service("presence after joins", presence.clone().follow_joins());
             let receiver = presence.clone();
             handlers.register(EDU_TYPE, move |origin, edu| receiver.clone().receive(origin, edu));
         }
@@ -173,7 +178,7 @@ impl Presence {
         if !self.is_on() {
             return Ok(());
         }
-        let is_news = {
+        let (is_first, has_changed) = {
             let mut users = self.0.users.lock();
             let entry = users.by_id.entry(user.to_owned()).or_insert_with(Entry::offline);
             let before = (entry.state.clone(), entry.status.clone());
@@ -182,18 +187,33 @@ impl Presence {
             if entry.state == PresenceState::Online {
                 entry.last_active = Instant::now();
             }
-            before != (entry.state.clone(), entry.status.clone()) || entry.serial == 0
+            (entry.serial == 0, before != (entry.state.clone(), entry.status.clone()))
         };
-        if is_news { self.announce_own(user).await } else { Ok(()) }
+        if is_first || has_changed {
+            self.announce_own(user).await?;
+        }
+        if is_first {
+            self.save().await;
+        }
+        Ok(())
+    }
+
+    /// The rooms whose members may see the user's presence.
+    async fn rooms_of(&self, user: &UserId) -> Result<Vec<OwnedRoomId>> {
+        let (sharing, user) = (self.0.sharing.clone(), user.to_owned());
+        if user.server_name() != self.0.us {
+            return self.0.store.read(move |_| sharing.small_rooms_of(&user)).await;
+        }
+        let records = self.0.store.read(move |store| store.memberships(&user)).await?;
+        let joined = records.into_iter().filter(|record| record.membership == Membership::Join);
+        Ok(joined.map(|record| record.room_id).collect())
     }
 
     async fn announce_own(&self, user: &UserId) -> Result<()> {
-        let owner = user.to_owned();
-        let records = self.0.store.read(move |store| store.memberships(&owner)).await?;
-        let joined = records.into_iter().filter(|record| record.membership == Membership::Join);
+        let rooms = self.rooms_of(user).await?;
         let mut users = self.0.users.lock();
         let Some(entry) = users.by_id.get_mut(user) else { return Ok(()) };
-        (entry.rooms, entry.exchanged) = (joined.map(|it| it.room_id).collect(), Instant::now());
+        (entry.rooms, entry.exchanged) = (rooms, Instant::now());
         let edu = PresenceContent::new(vec![entry.update(user)]);
         self.0.sharing.send(entry.rooms.iter().map(|room| &**room), EDU_TYPE, &edu)?;
         self.touch(&mut users, user);
@@ -204,13 +224,13 @@ impl Presence {
         if self.0.sharing.is_stranger(&origin) {
             return Ok(());
         }
+        let mut has_new_users = false;
         for update in edu.push.iter().filter_map(|update| update.deserialize().ok()) {
             let PresenceUpdate { user_id, presence, status_msg, last_active_ago, .. } = update;
             if require_own_user(&origin, &user_id).is_err() {
                 continue;
             }
-            let (sharing, user) = (self.0.sharing.clone(), user_id.clone());
-            let rooms = self.0.store.read(move |_| sharing.small_rooms_of(&user)).await?;
+            let rooms = self.rooms_of(&user_id).await?;
             let mut users = self.0.users.lock();
             let has_place = users.by_id.len() < MAX_USERS || users.by_id.contains_key(&user_id);
             if rooms.is_empty() || !has_place || !is_valid(&presence, status_msg.as_deref()) {
@@ -218,23 +238,32 @@ impl Presence {
             }
             let (now, ago) = (Instant::now(), Duration::from_millis(last_active_ago.into()));
             let entry = users.by_id.entry(user_id.clone()).or_insert_with(Entry::offline);
+            has_new_users |= entry.serial == 0;
             (entry.state, entry.status, entry.rooms) = (presence, status_msg, rooms);
             (entry.last_active, entry.exchanged) = (now.checked_sub(ago).unwrap_or(now), now);
             self.touch(&mut users, &user_id);
+        }
+        if has_new_users {
+            self.save().await;
         }
         Ok(())
     }
 
     /// Wakes those who may see the user's presence.
-    fn touch(&self, Users { by_id, by_serial }: &mut Users, user: &UserId) {
+    fn touch(&self, Users { by_id, by_serial, unsaved }: &mut Users, user: &UserId) {
         let Some(entry) = by_id.get_mut(user) else { return };
         let subjects = entry.rooms.iter().cloned().map(Subject::Room).chain([user.into()]);
         by_serial.remove(&entry.serial);
         entry.serial = self.0.store.changes().touch_in_memory(subjects, Kind::Presence);
         by_serial.insert(entry.serial, user.to_owned());
+        unsaved.insert(user.to_owned());
     }
 
     async fn expire(self) {
+        while let Err(error) = self.restore().await {
+            tracing::warn!("cannot yet read who was present before the start: {error}");
+            sleep(CHECK_EVERY).await;
+        }
         loop {
             sleep(CHECK_EVERY).await;
             for user in self.expire_once() {
@@ -242,6 +271,7 @@ impl Presence {
                     tracing::warn!(%user, "a change of presence was not announced: {error}");
                 }
             }
+            self.save().await;
         }
     }
 
@@ -266,6 +296,7 @@ impl Presence {
             let Some(mut entry) = users.by_id.remove(&user) else { continue };
             if entry.state == PresenceState::Offline {
                 users.by_serial.remove(&entry.serial);
+                users.unsaved.insert(user);
             } else {
                 (entry.state, entry.exchanged) = (PresenceState::Offline, Instant::now());
                 users.by_id.insert(user.clone(), entry);

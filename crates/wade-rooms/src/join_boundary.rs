@@ -61,6 +61,11 @@ impl JoinBoundary {
         self.time = self.time.max(Some(parent.origin_server_ts()));
     }
 
+    /// Whether the event is deeper than the join, and yet dated before it.
+    pub(crate) fn shows_a_slow_clock(&self, event: &Pdu) -> bool {
+        event.depth() > self.depth && Some(event.origin_server_ts()) < self.time
+    }
+
     /// Whether the event seems older than the join. Depth alone does not say: a server that lags
     /// behind goes on making shallow events long after our join, and we are owed those.
     pub fn is_after(&self, event: &Pdu) -> bool {

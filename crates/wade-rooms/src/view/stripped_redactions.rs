@@ -6,7 +6,7 @@
 use std::{ops::Range, sync::Arc};
 
 use ruma::{OwnedEventId, ServerName, api::Direction};
-use wade_graph::{Event, EventIndex};
+use wade_graph::{Event, EventIndex, Membership};
 use wade_store::rooms::{Display, LogIndex};
 
 use crate::{
@@ -51,7 +51,12 @@ impl View {
     ) -> Result<Vec<OwnedEventId>> {
         let mut found = Vec::new();
         for event in self.take_newest(rows)? {
-            if self.is_shown_whole(&event)?
+            // A server strips all that its own erased users have sent, and those have left.
+            let may_be_erased = event.sender().server_name() == server
+                && self.status.state.known_membership(self, event.sender())?
+                    != Some(Membership::Join);
+            if !may_be_erased
+                && self.is_shown_whole(&event)?
                 && self.is_visible_to_us(&event)?
                 && self.readable_copy_for(server, event.clone())?.is_some()
             {

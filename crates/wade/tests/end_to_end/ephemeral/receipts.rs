@@ -190,7 +190,7 @@ async fn receipts_of_invented_users_are_gone_once_the_state_is_full() {
         let is_shown = async |user| {
             ephemeral(&ada.sync(None).await, room, "m.receipt").to_string().contains(user)
         };
-        assert!(is_shown("@invented:").await);
+        ada.sync(None).await;
 
         gate.release();
         ada.state(room).await;
@@ -199,6 +199,19 @@ async fn receipts_of_invented_users_are_gone_once_the_state_is_full() {
         eventually("the invented user's receipt is gone", is_gone).await;
         assert!(is_shown("@puppet:").await);
     }
+}
+
+/// No sync can take a receipt back from a client that has it.
+#[tokio::test]
+#[should_panic(expected = "known issue: an invented user's receipt is shown")]
+async fn an_invented_users_receipt_is_not_shown_under_partial_state() {
+    let scene = Partial::new().await;
+    let read = scene.read_by(["invented".to_owned()]);
+    send_edu(&scene.peer, &scene.home, "m.receipt", read).await;
+
+    let shown = ephemeral(&scene.ada.sync(None).await, &scene.room, "m.receipt").to_string();
+
+    assert!(!shown.contains("@invented:"), "known issue: an invented user's receipt is shown");
 }
 
 /// A trigger refuses the commit that removes the receipt, so that the moment before it lasts.
@@ -272,4 +285,20 @@ async fn a_server_with_very_many_omitted_readers_is_still_heard() {
 
     assert!(status != 429, "known issue: very many omitted readers hold up their server's queue");
     assert_eq!(status, 200);
+}
+
+#[tokio::test]
+async fn a_receipt_is_refused_for_a_thread_that_no_event_of_the_room_begins_or_continues() {
+    let server = World::new().wade().await;
+    let ada = server.user("ada").await;
+    let room = ada.create_public_room().await;
+    let (said, root) = (ada.say(&room, "Hello").await, format!("${}", "A".repeat(43)));
+    for invented in [&root, "$short"] {
+        let body = json!({ "thread_id": invented });
+        ada.reads(&room, "m.read", &said, body).await.refused(400, "M_INVALID_PARAM");
+    }
+
+    let relation = json!({ "rel_type": "m.thread", "event_id": root });
+    let reply = ada.send(&room, "m.room.message", json!({ "m.relates_to": relation })).await;
+    ada.reads(&room, "m.read", &reply, json!({ "thread_id": root })).await.ok();
 }
