@@ -6,11 +6,11 @@ use std::{
     sync::Arc,
 };
 
-use ruma::{UserId, events::GlobalAccountDataEventType};
+use ruma::{OwnedUserId, UserId, events::GlobalAccountDataEventType};
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::value::RawValue;
 use wade_graph::ServerAcl;
-use wade_store::{Result, Store};
+use wade_store::{Result, Store, accounts::NOTICES_LOCALPART};
 
 use crate::{invites::blocks_invites, parse_or_default};
 
@@ -19,6 +19,7 @@ use crate::{invites::blocks_invites, parse_or_default};
 pub struct IgnoredUsers {
     users: Arc<BTreeSet<String>>,
     blocks_invites: bool,
+    sender_of_notices: Option<OwnedUserId>,
     servers: Arc<ServerAcl>,
 }
 
@@ -30,12 +31,17 @@ impl PartialEq for IgnoredUsers {
 }
 
 impl IgnoredUsers {
-    /// This blocks. Nobody can ignore themselves.
+    /// This blocks. Nobody can ignore themselves, or their server's notices.
     pub fn read(store: &Store, user: &UserId, servers: Arc<ServerAcl>) -> Result<Self> {
         let event_type = GlobalAccountDataEventType::IgnoredUserList.to_string();
         let list = store.account_data(user, None, &event_type)?;
         let users = listed(user, list.as_deref());
-        Ok(Self { users, blocks_invites: blocks_invites(store, user)?, servers })
+        Ok(Self {
+            users,
+            blocks_invites: blocks_invites(store, user)?,
+            sender_of_notices: sender_of_notices(user),
+            servers,
+        })
     }
 
     /// As it would be with `list` for the content of the user's `m.ignored_user_list`.
@@ -48,7 +54,8 @@ impl IgnoredUsers {
     }
 
     pub fn hides_invites_from(&self, user: &UserId) -> bool {
-        self.blocks_invites || self.contains(user)
+        self.blocks_invites && self.sender_of_notices.as_deref() != Some(user)
+            || self.contains(user)
     }
 
     /// Roughly the bytes of memory that it holds.
@@ -63,5 +70,11 @@ fn listed(user: &UserId, list: Option<&RawValue>) -> Arc<BTreeSet<String>> {
         ignored_users: BTreeMap<String, IgnoredAny>,
     }
     let Content { ignored_users } = parse_or_default(list);
-    Arc::new(ignored_users.into_keys().filter(|id| id != user.as_str()).collect())
+    let notices = sender_of_notices(user);
+    let exempt = [Some(user), notices.as_deref()].map(|it| it.map(UserId::as_str));
+    Arc::new(ignored_users.into_keys().filter(|id| !exempt.contains(&Some(id))).collect())
+}
+
+fn sender_of_notices(user: &UserId) -> Option<OwnedUserId> {
+    UserId::parse_with_server_name(NOTICES_LOCALPART, user.server_name()).ok()
 }

@@ -20,7 +20,7 @@ use wade_sso::Action;
 use wade_store::emails::folded;
 
 use super::{Entrance, Interactive, Reauthentication, interactive::challenge};
-use crate::session::Session;
+use crate::{session::Session, suspension};
 
 /// What follows from a link in an email. Cheap to clone.
 #[derive(Clone)]
@@ -56,6 +56,9 @@ impl EmailLinks {
 
     pub(super) async fn add(&self, sid: &str, validation: Validation, user: &UserId) -> Result<()> {
         self.entrance.accounts.require_active(user).await?;
+        if self.entrance.accounts.is_suspended(user).await? {
+            return Err(suspension::refusal());
+        }
         let fitting = [Purpose::Add(None), Purpose::Add(Some(self.holder(user).await?))];
         if !fitting.contains(&validation.purpose) || !self.validations()?.spend(sid) {
             return Err(spent());

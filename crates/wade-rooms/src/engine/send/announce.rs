@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use ruma::{OwnedUserId, ServerName, events::StateEventType, serde::Raw};
+use ruma::{OwnedEventId, OwnedUserId, ServerName, events::StateEventType, serde::Raw};
 use wade_graph::{Change, Event, Graph, Membership, Prefix, RoomState, ServerAcl, Slot, State};
 use wade_store::rooms::{Mark, MembershipRecord};
 
-use crate::{Result, cache::ReadCache, engine::Engine};
+use crate::{Outside, Result, cache::ReadCache, engine::Engine};
 
 /// The state as the rest of the server knows it, and what is read from it all the time.
 pub(crate) struct Announced {
@@ -38,9 +38,10 @@ impl Announced {
 impl Engine {
     pub(crate) fn refresh_acl(&mut self) -> Result<()> {
         let event = self.state().event(&self.buffer, StateEventType::RoomServerAcl)?;
+        let event = self.last_whole_acl(event)?;
         // Not by number: an intact copy may have replaced a redacted one.
         if event.as_ref().map(Arc::as_ptr) != self.announced.acl_event.as_ref().map(Arc::as_ptr) {
-            let parsed = self.last_whole_acl(event.clone())?.map(|event| ServerAcl::set_by(&event));
+            let parsed = event.as_ref().map(|event| ServerAcl::set_by(event));
             (self.announced.acl_event, self.announced.acl) =
                 (event, parsed.unwrap_or_default().into());
         }
@@ -48,13 +49,14 @@ impl Engine {
     }
 
     /// A stripped `acl` would deny everybody, and then neither the whole one nor the next could reach us.
-    /// So the one that it replaced stays in force, if we know that (ruling 26).
+    /// So the one that it replaced stays in force (ruling 26). If we came later, peers must tell us which that is.
     fn last_whole_acl(&mut self, mut acl: Option<Arc<Event>>) -> Result<Option<Arc<Event>>> {
         // States that peers have told may lead in a circle.
         let mut passed = BTreeSet::new();
         while let Some(stripped) = acl.take_if(|it| it.lacks_content() && passed.insert(it.index)) {
-            if let Some(before) = self.buffer.meta(stripped.index)?.state_before() {
-                acl = before.event(&self.buffer, StateEventType::RoomServerAcl)?;
+            match self.buffer.meta(stripped.index)?.state_before() {
+                Some(before) => acl = before.event(&self.buffer, StateEventType::RoomServerAcl)?,
+                None => self.seek_state_before(stripped.index)?,
             }
         }
         Ok(acl)
@@ -92,15 +94,27 @@ impl Engine {
         Ok(())
     }
 
-    /// Whether `event` is a user's own leave, and they have been shown a later one from outside the graph.
+    /// Whether the target of `event` has been shown a later leave of their own from outside the graph.
     fn has_declined_since(&self, event: &Event) -> Result<bool> {
-        if event.membership() != Some(Membership::Leave) || event.target() != Some(event.sender()) {
+        let Some(user) = event.target().filter(|_| event.membership() != Some(Membership::Join))
+        else {
             return Ok(false);
-        }
-        let record = self.cache().store.membership(event.sender(), event.room_id())?;
+        };
+        let record = self.cache().store.membership(user, event.room_id())?;
         let outside =
             record.filter(|it| it.membership == Membership::Leave).and_then(|it| it.outside);
-        Ok(outside.and_then(|it| it.declined_at) > Some(event.origin_server_ts()))
+        let Some(Outside { pdu, declined_at: Some(declined_at), .. }) = outside else {
+            return Ok(false);
+        };
+        let leave = Raw::<()>::from_json(pdu);
+        let sender: Option<OwnedUserId> = leave.get_field("sender").ok().flatten();
+        let cited: Vec<OwnedEventId> =
+            leave.get_field("auth_events").ok().flatten().unwrap_or_default();
+        Ok(if event.membership() == Some(Membership::Leave) {
+            event.sender() == user && declined_at > event.origin_server_ts()
+        } else {
+            sender.as_deref() == Some(user) && cited.iter().any(|id| id == event.id())
+        })
     }
 
     /// Whether we are out of the room, and have been shown a kick or a ban of the target of `event` that
