@@ -6,7 +6,7 @@ use wade_http::{MatrixError, Result};
 use wade_store::Store;
 
 use super::{IdentityKeys, KeyQuery, KeysAnswer, UserKeys};
-use crate::{checks, signed::Signed};
+use crate::{checks, device_lists::NO_SUCH_DEVICE, signed::Signed};
 
 /// The answer to the Server-Server API's `/user/devices`.
 #[derive(Debug, Serialize)]
@@ -23,7 +23,8 @@ pub struct UserDevices {
 #[derive(Debug, Serialize)]
 struct Device {
     device_id: OwnedDeviceId,
-    keys: Signed,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    keys: Option<Signed>,
 }
 
 impl IdentityKeys {
@@ -55,9 +56,15 @@ impl IdentityKeys {
             let mut keys = UserKeys::load_without_names(store, &user_id)?;
             let devices = store.devices(&user_id)?.into_iter().filter_map(|device| {
                 let keys = keys.devices.remove(&device.device_id)?;
-                Some(Device { device_id: device.device_id, keys })
+                Some(Device { device_id: device.device_id, keys: Some(keys) })
             });
-            let devices = devices.collect();
+            let mut devices = Vec::from_iter(devices);
+            // Synapse tells its clients only of a list that has a device in it, so they would go on
+            // encrypting for the last ones. It lists devices without keys itself, and shows none.
+            if devices.is_empty() && stream_id > 0 && !is_stranger {
+                let device_id = NO_SUCH_DEVICE.into();
+                devices.push(Device { device_id, keys: None });
+            }
             Ok(UserDevices {
                 user_id,
                 stream_id,

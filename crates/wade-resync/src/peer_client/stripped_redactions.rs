@@ -1,15 +1,14 @@
 //! Asking a server which of the events that we hold have been redacted, where the redactions no longer say.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use ruma::{
-    OwnedEventId, OwnedUserId,
-    api::federation::authorization::get_event_authorization::v1 as event_auth,
+    EventId, OwnedEventId,
+    api::federation::{
+        authorization::get_event_authorization::v1 as event_auth, event::get_event::v1 as get_event,
+    },
 };
-use wade_graph::{Body, Event, EventIndex, Unverified};
+use wade_graph::{Body, Event, EventIndex};
 use wade_keys::{
     Witnesses,
     verify::{parse, usable},
@@ -19,39 +18,8 @@ use wade_rooms::{LogIndex, Room, View};
 use super::{EVENTS_IN_A_PAGE, PeerClient, PeerClients, question::LIMITS};
 use crate::failure::{Failure, Result};
 
-/// How a server has given the events that we may read.
-#[derive(Default)]
-struct Given {
-    stripped: BTreeMap<OwnedEventId, OwnedUserId>,
-    senders_of_whole: BTreeSet<OwnedUserId>,
-}
-
-impl Given {
-    fn note(&mut self, copy: &Unverified) {
-        let sender = copy.claimed().sender().to_owned();
-        if copy.body() == Body::Redacted {
-            self.stripped.insert(copy.id().to_owned(), sender);
-        } else if copy.claimed().state_key().is_none() {
-            self.senders_of_whole.insert(sender);
-        }
-    }
-
-    fn pair_with(
-        &self,
-        view: &View,
-        redactions: &[Arc<Event>],
-    ) -> Result<Option<Vec<(EventIndex, EventIndex)>>> {
-        let all = Vec::from_iter(self.stripped.keys().cloned());
-        if let pairs @ Some(_) = view.pair_with_targets(redactions.to_vec(), &all)? {
-            return Ok(pairs);
-        }
-        // Synapse also strips all that an erased user has sent.
-        let others =
-            self.stripped.iter().filter(|(_, sender)| self.senders_of_whole.contains(*sender));
-        let others = Vec::from_iter(others.map(|(id, _)| id.clone()));
-        Ok(view.pair_with_targets(redactions.to_vec(), &others)?.filter(|pairs| !pairs.is_empty()))
-    }
-}
+/// A server that strips so many more events than there are redactions has some other reason.
+const MOST_UNEXPLAINED: usize = 100;
 
 impl PeerClients {
     /// Has `room` apply the redactions since our first join that [lack their targets](View::lacks_its_target). Their own
@@ -94,48 +62,91 @@ impl PeerClient {
         &self,
         redactions: Vec<Arc<Event>>,
     ) -> Result<Vec<(EventIndex, EventIndex)>> {
-        let (mut given, mut pairs) = (Given::default(), None);
-        self.compare_auth_chain(&mut given).await?;
+        let (mut stripped, mut pairs) = (Vec::new(), None);
+        let mut new = self.stripped_in_auth_chain().await?;
         let mut rows = LogIndex::MIN..self.room.status().log_end;
         while !rows.is_empty() && pairs.as_ref().map(Vec::len) != Some(redactions.len()) {
-            let (server, all) = (self.server.clone(), redactions.clone());
-            let next = move |view: &View| -> Result<_> {
-                Ok((view.whole_on_both(&server, &mut rows)?, rows))
-            };
+            let server = self.server.clone();
+            let next =
+                move |view: &View| view.whole_on_both(&server, &mut rows).map(|it| (it, rows));
             let (events, rest) = self.room.read(next).await?;
-            self.compare_history(events, &mut given).await?;
-            let pair = move |view: &View| given.pair_with(view, &all).map(|pairs| (pairs, given));
-            ((pairs, given), rows) = (self.room.read(pair).await?, rest);
+            new.extend(self.stripped_in_history(events).await?);
+            if stripped.len() + new.len() > redactions.len() + MOST_UNEXPLAINED {
+                pairs = None;
+                break;
+            }
+            for id in std::mem::take(&mut new) {
+                if !stripped.contains(&id) && !self.is_whole_elsewhere(&id, &redactions).await? {
+                    stripped.push(id);
+                }
+            }
+            let (all, targets) = (redactions.clone(), stripped.clone());
+            let pair = move |view: &View| view.pair_with_targets(all, &targets);
+            (pairs, rows) = (self.room.read(pair).await?, rest);
         }
         pairs.ok_or_else(|| Failure::bad_answer(&self.server, "it strips more than was redacted"))
     }
 
-    /// No history visibility applies to it, so this covers power levels from before our first join.
-    async fn compare_auth_chain(&self, given: &mut Given) -> Result<()> {
+    /// Whether its own server or a witness gives `id` whole, and has the `redactions`. Then it is the target of none.
+    async fn is_whole_elsewhere(&self, id: &EventId, redactions: &[Arc<Event>]) -> Result<bool> {
+        let wanted = id.to_owned();
+        let event = self.room.read(move |view| view.find(&wanted)).await?;
+        let mut others = BTreeSet::from_iter(Witnesses::of(&self.room).await?.all().cloned());
+        others.extend(event.map(|it| it.sender().server_name().to_owned()));
+        others.retain(|it| *it != self.server && self.room.status().destinations.contains(it));
+        for other in others {
+            let other = self.clients.source(&self.room, other);
+            let mut is_proof = other.body_of(id).await == Some(Body::Intact);
+            for redaction in redactions {
+                is_proof = is_proof && other.body_of(redaction.id()).await.is_some();
+            }
+            if is_proof {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn body_of(&self, id: &EventId) -> Option<Body> {
+        let json = self.send(get_event::Request::new(id.to_owned())).await.ok()?.pdu;
+        let copy = usable(parse(self.room.version(), self.room.id(), &json))?;
+        (copy.id() == id).then(|| copy.body())
+    }
+
+    /// No history visibility applies to that of our join, so this covers power levels from before we first came.
+    async fn stripped_in_auth_chain(&self) -> Result<Vec<OwnedEventId>> {
         let (version, room, us) = (self.room.version(), self.room.id(), self.room.status().us);
+        let mut stripped = Vec::new();
         for join in self.room.read(move |view| view.members_on(&us, 1)).await? {
             let request = event_auth::Request::new(room.to_owned(), join.id().to_owned());
             for json in self.send(request).await?.auth_chain {
-                usable(parse(version, room, &json)).inspect(|copy| given.note(copy));
+                if let Some(copy) = usable(parse(version, room, &json))
+                    && copy.body() == Body::Redacted
+                    && let id = copy.id().to_owned()
+                    && self.room.read(move |view| view.has_intact(&id)).await?
+                {
+                    stripped.push(copy.id().to_owned());
+                }
             }
         }
-        Ok(())
+        Ok(stripped)
     }
 
-    async fn compare_history(&self, events: Vec<OwnedEventId>, given: &mut Given) -> Result<()> {
+    async fn stripped_in_history(&self, events: Vec<OwnedEventId>) -> Result<Vec<OwnedEventId>> {
+        let mut stripped = Vec::new();
         for some in events.chunks(EVENTS_IN_A_PAGE) {
-            let mut unseen = BTreeSet::from_iter(some.iter().cloned());
-            let mut asked = usize::MAX;
+            let (mut unseen, mut asked) = (BTreeSet::from_iter(some.iter().cloned()), usize::MAX);
             // An answer has the deepest of those that the server holds.
             while (1..asked).contains(&unseen.len()) {
                 asked = unseen.len();
                 let from = unseen.iter().cloned().collect();
                 let page = self.ask_for_history(from, EVENTS_IN_A_PAGE, LIMITS.timeout).await?;
-                page.copies()
-                    .filter(|copy| unseen.remove(copy.id()))
-                    .for_each(|copy| given.note(copy));
+                let bare = page
+                    .copies()
+                    .filter(|it| unseen.remove(it.id()) && it.body() == Body::Redacted);
+                stripped.extend(bare.map(|it| it.id().to_owned()));
             }
         }
-        Ok(())
+        Ok(stripped)
     }
 }

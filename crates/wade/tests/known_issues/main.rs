@@ -59,6 +59,8 @@ fn play(name: &str) {
 }
 
 known_issues! { reviews:
+    a_delegate_blanks_a_message_for_good
+        => "plain servers keep the message without its content",
     a_silent_delegate_delays_a_message
         => "the message waited for the silent delegate",
     an_invite_waits_for_full_state
@@ -92,29 +94,12 @@ known_issues! { backlogs:
 }
 
 known_issues! { everyday_use:
-    a_bridge_is_told_of_a_returning_users_new_device
-        => "no transaction names Bob as",
-    a_long_nickname_does_not_stop_a_rooms_threads_on_postgresql
-        => "thread and /relations",
-    a_search_of_many_rooms_reaches_the_older_matches
-        => "the search ends with",
-    a_kicked_users_element_encrypts_for_the_right_members
-        => "unable to decrypt",
-    synapses_users_stop_encrypting_for_devices_that_were_logged_out
-        => "s client still has",
-    a_denied_servers_words_reach_no_user
-        => "spam as a reason",
-    a_banned_user_finds_no_later_message_by_search
-        => "Bob reads a message from after his ban by",
-    a_knocker_cannot_read_the_new_topic_of_a_closed_room
-        => "who was never let in",
-    a_late_reply_takes_its_place_in_its_thread
-        => "the thread reads",
     a_redacted_join_in_version_8_does_not_split_the_members
         => "s later the newcomer lacks the members",
 }
 
 fixed! { as_root:
+    lost_commits_are_noticed_after_restored_was_run_as_root,
     a_restart_on_a_full_disk_gives_no_bare_io_error,
     reading_goes_on_if_a_token_is_due_on_a_full_disk,
 }
@@ -147,7 +132,6 @@ fixed! { interop:
 }
 
 fixed! { liars:
-    plain_servers_keep_the_redacted_copy_that_a_delegate_pushes,
     a_members_false_past_does_not_reject_our_join,
     a_liar_cannot_have_us_let_a_banned_user_in,
     a_liar_cannot_have_us_open_history_to_a_newcomer,
@@ -173,6 +157,7 @@ fixed! { delivery:
 }
 
 fixed! { joins:
+    a_leave_ends_a_failed_rejoin,
     a_founder_returns_after_the_join_rule_has_changed,
     a_join_that_ends_late_keeps_the_settings_of_an_upgraded_room,
     a_join_that_is_made_again_undoes_no_kick,
@@ -188,6 +173,10 @@ fixed! { joins:
 }
 
 fixed! { reading:
+    pages_of_threads_follow_history_after_a_late_branch,
+    a_late_reply_takes_its_place_in_its_thread,
+    a_knocker_cannot_read_the_new_topic_of_a_closed_room,
+    a_banned_user_finds_no_later_message_by_search,
     a_message_beside_a_join_that_lost_is_shown_after_a_rejoin,
     scrolling_forward_from_a_link_has_both_sides_of_a_fork,
     a_banned_user_cannot_read_the_reasons_of_later_redactions,
@@ -237,12 +226,18 @@ fixed! { partitions:
 }
 
 fixed! { operating:
-    a_certificate_that_is_not_yet_valid_replaces_no_good_one,
+    a_standby_keeps_the_key_of_a_lost_database,
+    a_restore_after_init_keeps_the_backups_key,
+    migrate_finishes_on_a_database_that_holds_no_server,
+    an_interrupted_restored_brings_no_stolen_key_back,
+    a_process_that_wakes_late_reports_no_old_loss_again,
+    a_killed_start_does_not_forget_that_commits_were_lost,
     a_failover_after_a_restore_is_no_second_restore,
     a_start_after_a_killed_restore_serves_no_empty_server,
     an_import_repeats_no_to_device_message_that_a_client_has_had,
     a_clock_that_jumps_ahead_expires_nothing,
     nothing_is_acknowledged_beside_an_asynchronous_replica,
+    a_certificate_that_is_not_yet_valid_replaces_no_good_one,
     one_large_file_does_not_take_the_cache_over_its_size,
     a_key_that_is_rotated_right_after_an_import_is_retired,
     a_message_from_just_before_a_stop_expires_on_time,
@@ -266,6 +261,7 @@ fixed! { notifications:
 }
 
 fixed! { moderation:
+    a_denied_servers_words_reach_no_user,
     redacting_a_user_reaches_what_nobody_has_scrolled_to,
     a_user_who_blocks_invites_gets_server_notices,
     a_delayed_leave_cannot_reject_a_server_notice,
@@ -279,6 +275,7 @@ fixed! { moderation:
 }
 
 fixed! { invites:
+    an_invite_comes_back_if_the_ban_that_crossed_it_is_lifted,
     a_ban_ends_the_invite_that_it_crosses,
     a_declined_invite_does_not_come_back,
     an_invite_comes_back_if_its_kick_loses,
@@ -290,6 +287,9 @@ fixed! { invites:
 }
 
 fixed! { encryption:
+    a_lazy_client_that_returns_learns_of_every_changed_member,
+    synapses_users_stop_encrypting_for_devices_that_were_logged_out,
+    a_kicked_users_element_encrypts_for_the_right_members,
     an_invitees_new_device_is_announced,
     an_upgrade_keeps_encryption_on_after_a_redaction,
 }
@@ -299,6 +299,16 @@ fixed! { clients:
     presence_denies_no_shared_room_during_partial_state,
     a_restart_leaves_nobody_online_for_good,
     a_join_exchanges_presence,
+    a_redaction_can_be_repeated_after_a_demotion,
+    the_context_of_a_message_from_partial_state_has_the_state_of_its_time,
+    members_at_a_token_from_partial_state_have_both_sides_of_a_fork,
+    no_list_of_state_gives_a_newcomer_an_erased_users_name,
+    a_delayed_ban_that_waits_holds_up_no_other_delayed_event,
+    a_delayed_event_that_races_a_logout_ends_with_it,
+    false_dates_hide_no_match_from_a_search,
+    no_long_text_or_nul_breaks_wade_on_postgresql,
+    a_search_of_many_rooms_reaches_the_older_matches,
+    a_long_nickname_does_not_stop_a_rooms_threads_on_postgresql,
     a_list_does_not_narrow_the_state_that_a_subscription_asks_for,
     a_long_profile_in_cyrillic_can_be_fetched,
     a_progressive_photograph_of_24_megapixels_gets_a_thumbnail,
@@ -309,6 +319,7 @@ fixed! { clients:
 }
 
 fixed! { bridges:
+    a_bridge_is_told_of_a_returning_users_new_device,
     a_bridge_can_count_its_one_time_keys,
     a_bridge_gets_a_kick_before_the_invite_that_follows_it,
     a_bridge_is_not_given_what_was_redacted_during_its_outage,

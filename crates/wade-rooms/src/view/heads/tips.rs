@@ -88,6 +88,18 @@ impl View {
         Ok(!is_never_told(&meta) || !self.is_pending(event)?)
     }
 
+    /// The same, or the state is a guess on which the witnesses are yet to be heard.
+    pub fn awaits_state_for(&self, server: &ServerName, event: &Event) -> Result<bool> {
+        let meta = self.meta(event.index)?;
+        if meta.under_full_state.is_none() {
+            return self.lacks_state_for(server, event);
+        }
+        Ok(!meta.has_known_full_state()
+            && !self.no_witness_can_tell(event.index)?
+            && self.has_unsettled_guess()?
+            && self.share(server, event, &self.basis(event)?)? == Share::Undecided)
+    }
+
     fn is_pending(&self, event: &Event) -> Result<bool> {
         Ok(self.cache.store.pending_event(self.cache.number, event.hash())?.is_some())
     }
