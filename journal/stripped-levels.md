@@ -38,4 +38,4 @@ Tests then showed worse: if the invite was our own user's, or a moderator had ch
 That holds only for levels from before our present join, and only if we have been out of the room. The witness is not the sender's server, unless it sent the levels too and so could redact them.
 The resident's word alone counts for what our join cites. At first any levels did that came as outliers while we were out, and each doubtful event then made the state a guess, which no longer replaced a lie. The random test of gaps found both, in 7 of 59 seeds.
 A witness that lies so has us accept invites which others reject, until the levels are replaced, and no honest one undoes that.
-Clients are still shown the levels as they were sent.
+Clients are still shown the levels as they were sent, if the redaction [came without its target](bugs/a-redaction-without-its-target-was-not-applied.md).

@@ -7,7 +7,7 @@ banned since, and the second had joined later.
 
 **The fix.** A former member counts too, if the event lies between their join and its end, and our own clock says that the server has been here since.
 
-**Test.** `an_event_without_a_state_is_given_redacted_to_a_server_whose_members_have_all_changed_since`.
+**Test.** `a_message_without_a_state_goes_whole_to_a_server_that_has_stayed_though_its_members_have_changed`.
 
 **The cost.** Up to 32 members' changes are read for such an event. It is still withheld if its sender's clock dates it before the server came: nothing then
 tells it from a message that was said before the join and reached us late.

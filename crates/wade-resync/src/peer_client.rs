@@ -20,7 +20,6 @@ mod snapshot;
 mod stages;
 mod state;
 mod state_ids;
-mod stripped_redactions;
 mod stripped_state;
 mod unproven;
 mod unusable;

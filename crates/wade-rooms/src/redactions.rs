@@ -24,11 +24,6 @@ pub(crate) fn inherited_field(redaction: EventIndex) -> String {
     format!("inherited redaction {}", redaction.0)
 }
 
-/// The name of the saved field that says that the redactions before `participation` lack no target that we hold.
-pub(crate) fn targets_found_field(participation: u32) -> String {
-    format!("targets found {participation}")
-}
-
 impl ReadCache {
     pub(crate) fn redacted_copy(&self, event: &Event) -> Arc<Event> {
         let pdu = event.redacted(self.version.get());

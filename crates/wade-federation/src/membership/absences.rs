@@ -5,7 +5,6 @@
 use std::time::Duration;
 
 use tokio::time;
-use wade_resync::failure::Result;
 use wade_rooms::{Room, Status};
 use wade_tasks::{Backoff, spawn_worker};
 
@@ -45,21 +44,5 @@ impl Remote {
                 _ => BACKOFF.after(pause),
             };
         }
-        let mut pause = BACKOFF.first;
-        while let Err(failure) = self.find_targets(&room, participation).await {
-            tracing::warn!(room = %room.id(), "what was redacted in our absence is still unknown: {failure}");
-            time::sleep(pause).await;
-            room.until(Status::is_comparable).await;
-            pause = BACKOFF.after(pause);
-        }
-    }
-
-    /// For the redactions that came stripped of their targets.
-    async fn find_targets(&self, room: &Room, participation: u32) -> Result<()> {
-        if !room.read(move |view| view.has_found_targets(participation)).await? {
-            self.peer_clients.find_targets(room).await?;
-            room.mark_targets_found(participation).await?;
-        }
-        Ok(())
     }
 }

@@ -17,7 +17,7 @@ use tokio::time::{self, Instant};
 use wade_graph::{Body, EventHash, Graph, Prefix, Slot, Verified};
 use wade_keys::{Route, verify::usable};
 use wade_limits::{members, strangers};
-use wade_rooms::{RoomLocks, Rooms, View};
+use wade_rooms::{Rooms, View};
 use wade_store::{Batch, Store, parked::Ticket};
 use wade_tasks::{Backoff, spawn_worker};
 
@@ -49,7 +49,6 @@ pub(super) struct Recoveries {
     silent: Arc<Cache<OwnedServerName, Instant>>,
     /// The rooms that have an [`overflow`], and whether it has grown since its last round began.
     overflows: Arc<Mutex<HashMap<OwnedRoomId, bool>>>,
-    pub(super) target_searches: RoomLocks,
 }
 
 impl Recoveries {
@@ -57,13 +56,7 @@ impl Recoveries {
         let places = Arc::new(
             WaitingQuota::new(members::AWAITING_CONTENT, strangers::AWAITING_CONTENT).into(),
         );
-        Self {
-            store,
-            places,
-            silent: Cache::new(SILENT_AUTHORS).into(),
-            overflows: Arc::default(),
-            target_searches: RoomLocks::default(),
-        }
+        Self { store, places, silent: Cache::new(SILENT_AUTHORS).into(), overflows: Arc::default() }
     }
 }
 
@@ -216,10 +209,7 @@ impl PeerClient {
     /// Says whether there is nothing more to be done. The `unasked` servers have the next turns.
     async fn recover(&self, ticket: &Ticket, unasked: &mut Vec<OwnedServerName>) -> Result<bool> {
         let (id, is_overdue) = (ticket.event.event_id(), ticket.age() > RETRIES.longest);
-        let (question, redaction) = (Question::Event(id.clone(), Copies::Intact), id.clone());
-        if self.room.read(move |view| has_lost_its_target(view, &redaction)).await? {
-            self.clients.find_targets(&self.room).await?;
-        }
+        let question = Question::Event(id.clone(), Copies::Intact);
         let unless_fine = move |view: &View| -> Result<_> {
             let Some(event) = view.find(&id)? else { return Ok(Err(is_overdue)) };
             let is_fine =
@@ -227,7 +217,9 @@ impl PeerClient {
             let (author, is_for_us) =
                 (event.sender().server_name().to_owned(), view.is_visible_to_us(&event)?);
             // Where history is not shared, all that came before our join is rightly redacted.
-            let is_withheld = !is_for_us && view.status().join_boundary.is_after(&event);
+            let is_withheld = !is_for_us
+                && !view.may_redact_what_we_hold(&event)?
+                && view.status().join_boundary.is_after(&event);
             Ok(if is_fine || is_withheld {
                 Err(is_fine || is_overdue)
             } else {
@@ -265,14 +257,6 @@ impl PeerClient {
         self.room.store_outliers(copies).await?;
         Ok(is_final)
     }
-}
-
-/// Whether `id` is a redaction from after our join that was redacted itself before it reached us.
-fn has_lost_its_target(view: &View, id: &ruma::EventId) -> Result<bool> {
-    let Some(event) = view.find(id)? else { return Ok(false) };
-    Ok(view.lacks_its_target(&event)?
-        && !view.status().join_boundary.is_after(&event)
-        && view.shown(event)?.redacted_because.is_some())
 }
 
 /// Some of the room's servers other than `author`, and then some that went after `event` had come.

@@ -39,10 +39,6 @@ pub struct RawPage {
 }
 
 impl RawPage {
-    pub(super) fn copies(&self) -> impl Iterator<Item = &Unverified> {
-        self.events.iter().map(|(event, _)| event)
-    }
-
     pub fn links(&self) -> impl Iterator<Item = Link> {
         self.events.iter().map(|(event, _)| Link::of(event.claimed()))
     }

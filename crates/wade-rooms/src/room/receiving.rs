@@ -56,16 +56,6 @@ impl Room {
         self.writer.call(move |engine| engine.seek_state_before(event)).await
     }
 
-    /// Puts in force the redactions that have been [paired](crate::View::pair_with_targets) with their targets.
-    pub async fn record_targets(&self, pairs: Vec<(EventIndex, EventIndex)>) -> Result<()> {
-        self.writer.call(move |engine| engine.record_targets(&pairs)).await
-    }
-
-    /// See [`crate::View::has_found_targets`].
-    pub async fn mark_targets_found(&self, participation: u32) -> Result<()> {
-        self.update(move |engine| engine.mark_targets_found(participation)).await
-    }
-
     /// Takes those of the events `ids` that are stored, but not in the graph, as if `origin` had pushed them.
     pub async fn receive_held(
         &self,

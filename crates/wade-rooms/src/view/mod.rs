@@ -19,7 +19,6 @@ mod removal;
 mod signers;
 mod since_a_loss;
 mod sticky;
-mod stripped_redactions;
 mod told_states;
 mod unproven;
 mod visibility;

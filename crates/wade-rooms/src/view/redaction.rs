@@ -110,6 +110,14 @@ impl View {
         Ok(redacted)
     }
 
+    /// Whether it is a redaction from our absence that has come without its target. A server that joined
+    /// after that target cannot tell that we are owed it whole, but its own server can.
+    pub fn may_redact_what_we_hold(&self, event: &Event) -> Result<bool> {
+        Ok(event.is_redaction()
+            && event.redacts(self.version()).is_none()
+            && self.meta(event.index)?.log_index.is_some_and(|row| row.participation() > 1))
+    }
+
     /// Whether it is a redaction that we do not apply. A client would, so none is given it.
     ///
     /// That includes one without a target: a client may look where other room versions name it.

@@ -117,7 +117,7 @@ impl View {
                 && let Some(event) = self.find(id)?
                 && self.meta(event.index)?.log_index.is_some()
                 && self.shown(event.clone())?.redacted_because.is_none()
-                && self.is_visible_to_us(&event)?
+                && (self.is_visible_to_us(&event)? || self.may_redact_what_we_hold(&event)?)
             {
                 lacking.push(event);
             }

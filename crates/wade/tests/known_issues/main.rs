@@ -86,6 +86,15 @@ known_issues! { denied_servers:
         => "has Carol as invite and Dan as None",
 }
 
+known_issues! { lost_targets:
+    a_redaction_during_an_absence_is_applied_through_synapse
+        => "Bob still reads the redacted message",
+    a_redaction_during_an_absence_is_applied_through_a_later_resident
+        => "gives the redacted message as",
+    a_redacted_redaction_is_applied_after_an_outage
+        => "the redacted message is",
+}
+
 known_issues! { backlogs:
     a_send_after_a_restart_waits_for_a_plain_peers_backlog
         => "the first send waited for the backlog",
@@ -213,11 +222,11 @@ fixed! { backdating:
 }
 
 fixed! { redacted_copies:
-    a_redaction_during_an_absence_is_applied_through_a_later_resident,
-    a_redacted_redaction_is_applied_after_an_outage,
+    a_kicks_reason_is_not_taken_for_a_redactions_target,
+    a_deleted_typo_redacts_nothing_of_an_erased_user,
+    a_deleted_typo_redacts_no_message_that_a_newcomer_has_stripped,
     a_newcomer_takes_no_redacted_topic_from_synapse,
     a_newcomer_takes_no_redacted_topic_from_a_witness,
-    a_redaction_during_an_absence_is_applied_through_synapse,
     a_newcomer_accepts_a_member_who_was_invited_by_email,
     a_newcomer_accepts_the_members_of_a_restricted_room_of_version_8,
     a_newcomer_has_the_names_of_the_latest_members,

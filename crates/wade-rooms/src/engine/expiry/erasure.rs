@@ -48,11 +48,8 @@ impl Engine {
         for &(hash, at) in &due {
             self.buffer.batch.remove_erasure(cache.number, hash, at);
             let Some(target) = stored(&edits.cache, hash)? else { continue };
-            if let Some(redaction) = edits.cache.redaction_of(&target)? {
-                // We have only inferred the target of one that came without it.
-                let is_inferred = redaction.redacts(self.version).is_none()
-                    && cache.body(redaction.index)? == Body::Redacted;
-                if is_erasable(&target) && !is_inferred {
+            if edits.cache.redaction_of(&target)?.is_some() {
+                if is_erasable(&target) {
                     edits.erase(&target)?;
                 }
             } else if self.has_pending_redaction(hash)? {

@@ -20,7 +20,6 @@ use crate::{
         Engine,
         saved::{Part, Saved},
     },
-    redactions::targets_found_field,
 };
 
 const SCANNED_IN_A_TURN: usize = 8192;
@@ -177,27 +176,6 @@ impl Engine {
         let (found, next) = step.unwrap_or((Vec::new(), EventIndex(ALL_SCANNED)));
         *self.stripped.scanned = next.0;
         found.into_iter().try_for_each(|event| self.note_stripped(&*self.buffer.event(event)?))
-    }
-
-    /// See [`crate::Room::record_targets`].
-    pub(crate) fn record_targets(&mut self, pairs: &[(EventIndex, EventIndex)]) -> Result<()> {
-        let room = self.cache().number;
-        for &(redaction, target) in pairs {
-            let event = self.buffer.event(target)?;
-            self.buffer.batch.add_redaction(room, event.hash(), redaction);
-            self.review_if_levels(&event);
-            if event.state_key().is_some() {
-                self.buffer.batch.add_content_change(room, event.hash());
-                self.log.count_notice();
-            }
-        }
-        Ok(())
-    }
-
-    /// See [`crate::Room::mark_targets_found`].
-    pub(crate) fn mark_targets_found(&mut self, participation: u32) {
-        let room = self.cache().number;
-        self.buffer.batch.set_room_field(room, &targets_found_field(participation), &true);
     }
 
     /// A client may never be given the redactions that this commit shows, so it is given their targets again.

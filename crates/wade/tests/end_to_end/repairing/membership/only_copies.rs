@@ -104,7 +104,7 @@ async fn a_page_does_not_leave_out_a_message_whose_state_is_still_being_sought()
     let ada = hub.user("ada").await;
     let room = &ada.create_public_room().await;
     reader.join(room, hub.name()).await;
-    let pen = Pen::of(&author, &hub, &ada, room).await;
+    let pen = Pen::of(&author, &hub, &ada, room).await.at_depth(10);
     let lost = pen.message("Lost", &ada.say(room, "Welcome").await);
     let child = pen.message("What follows it", lost.id().as_str());
     push(&author, &hub, &[pdu(&child)]).await.ok();
@@ -116,7 +116,8 @@ async fn a_page_does_not_leave_out_a_message_whose_state_is_still_being_sought()
         Some(reader.ask(hub.name(), request).await).filter(|answer| answer.status == 200)
     });
 
-    assert_eq!(page.await.ok()["pdus"][0]["content"]["body"], "What follows it");
+    let page = page.await.ok();
+    assert_eq!(page["pdus"][0]["content"]["body"], "What follows it", "{page}");
 }
 
 /// The holder has long been shown its ban, and pushes nothing. The event's own server has lost it.
