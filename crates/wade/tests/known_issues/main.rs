@@ -89,8 +89,6 @@ known_issues! { denied_servers:
 known_issues! { lost_targets:
     a_redaction_during_an_absence_is_applied_through_synapse
         => "Bob still reads the redacted message",
-    a_redaction_during_an_absence_is_applied_through_a_later_resident
-        => "gives the redacted message as",
     a_redacted_redaction_is_applied_after_an_outage
         => "the redacted message is",
 }
@@ -222,6 +220,7 @@ fixed! { backdating:
 }
 
 fixed! { redacted_copies:
+    a_redaction_during_an_absence_is_applied_through_a_later_resident,
     a_kicks_reason_is_not_taken_for_a_redactions_target,
     a_deleted_typo_redacts_nothing_of_an_erased_user,
     a_deleted_typo_redacts_no_message_that_a_newcomer_has_stripped,
