@@ -2,17 +2,19 @@
 
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use ruma::{
     UserId,
     api::client::presence::{get_presence::v3 as get, set_presence::v3 as set},
     presence::PresenceState,
 };
 use wade_ephemeral::Presence;
-use wade_graph::Membership;
+use wade_graph::{Membership, Slot};
 use wade_http::{MatrixError, Result};
 use wade_poll::{Poller, Snapshot};
+use wade_rooms::Room;
 
-use crate::session::Session;
+use crate::{rooms::StateWait, session::Session};
 
 pub(crate) async fn set(
     presence: Presence,
@@ -25,13 +27,14 @@ pub(crate) async fn set(
 }
 
 pub(crate) async fn get(
-    (presence, poller): (Presence, Poller),
+    (presence, poller, state_wait): (Presence, Poller, StateWait),
     session: Session,
     get::Request { user_id, .. }: get::Request,
 ) -> Result<get::Response> {
     if user_id != session.user_id {
         let (poll, other) = (poller.poll(&session.user_id, None, Duration::ZERO), user_id.clone());
-        poll.now(None, move |_, snapshot| require_shared_room(snapshot, &other)).await?;
+        let rooms = poll.now(None, move |_, snapshot| perhaps_shared(snapshot, &other)).await?;
+        require_shared_room(state_wait, &rooms, &user_id).await?;
     }
     let Some(known) = presence.of(&user_id) else {
         return Ok(get::Response::new(PresenceState::Offline));
@@ -43,11 +46,31 @@ pub(crate) async fn get(
     Ok(response)
 }
 
-fn require_shared_room(snapshot: &Snapshot, other: &UserId) -> Result<()> {
-    for view in snapshot.rooms.by_id.values().filter_map(|room| Some(room.joined()?.view())) {
-        if view.status().state.known_membership(&view, other)? == Some(Membership::Join) {
-            return Ok(());
+/// A room that `other` is in, or else those whose partial state may have omitted them.
+fn perhaps_shared(snapshot: &Snapshot, other: &UserId) -> Result<Vec<Room>> {
+    let mut partial = Vec::new();
+    for room in snapshot.rooms.by_id.values().filter_map(|room| room.joined()) {
+        let view = room.view();
+        let status = view.status();
+        if status.state.known_membership(&view, other)? == Some(Membership::Join) {
+            return Ok(vec![room.clone()]);
+        } else if status.state.is_partial() && status.destinations.contains(other.server_name()) {
+            partial.push(room.clone());
         }
     }
-    Err(MatrixError::forbidden("You share no room with that user"))
+    Ok(partial)
+}
+
+async fn require_shared_room(state_wait: StateWait, rooms: &[Room], other: &UserId) -> Result<()> {
+    let mut entries: FuturesUnordered<_> =
+        rooms.iter().map(|room| state_wait.lookup(room, Slot::member(other))).collect();
+    let mut refusal = MatrixError::forbidden("You share no room with that user");
+    while let Some(entry) = entries.next().await {
+        match entry {
+            Ok(Some(entry)) if entry.membership == Some(Membership::Join) => return Ok(()),
+            Ok(_) => {}
+            Err(unknown) => refusal = unknown,
+        }
+    }
+    Err(refusal)
 }

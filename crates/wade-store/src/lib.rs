@@ -54,6 +54,7 @@ mod restores;
 pub mod rooms;
 mod runs;
 mod schema;
+mod seen_users;
 mod sqlite;
 mod store;
 mod stream_times;

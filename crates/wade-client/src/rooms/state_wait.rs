@@ -32,7 +32,7 @@ impl StateWait {
     }
 
     /// What the current state has in `slot`. Only a member who may have been omitted is waited for.
-    pub(super) async fn lookup(self, room: &Room, slot: Slot) -> Result<Option<Entry>> {
+    pub(crate) async fn lookup(self, room: &Room, slot: Slot) -> Result<Option<Entry>> {
         match room.read(move |view| view.status().state.lookup(view, slot)).await? {
             Lookup::Unknown => {
                 let state = self.full_state(room).await?.state();

@@ -18,6 +18,9 @@ use x509_cert::{
     ext::pkix::{SubjectAltName, name::GeneralName},
 };
 
+/// A certificate that has just been issued is taken even if the authority's clock is ahead of ours.
+const CLOCK_SKEW: Duration = Duration::from_mins(1);
+
 #[derive(Clone, Debug)]
 pub(crate) struct Certificate {
     pub keyed: Arc<CertifiedKey>,
@@ -60,6 +63,10 @@ impl Certificate {
             self.names.join(", ")
         );
         ensure!(SystemTime::now() <= self.not_after, "the certificate has expired");
+        ensure!(
+            self.not_before <= SystemTime::now() + CLOCK_SKEW,
+            "the certificate is not valid yet, or this machine's clock is behind"
+        );
         Ok(())
     }
 
