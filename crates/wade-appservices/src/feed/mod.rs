@@ -222,7 +222,8 @@ impl Feed {
                 let rest = self.numbered(bodies);
                 batch.add_appservice_transactions(self.appservice.id(), self.last_id, &rest);
                 queue = rest.into();
-            } else {
+            } else if transaction::has_events(&transaction.body) {
+                // Anything less it may take during an outage too, without looking at it.
                 let mut suspects = std::mem::take(&mut self.suspects);
                 self.judge(&mut suspects, &mut batch).await?;
             }

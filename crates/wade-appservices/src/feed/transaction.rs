@@ -103,6 +103,11 @@ pub(super) fn divided(body: &str) -> Vec<String> {
     bodies
 }
 
+pub(super) fn has_events(body: &str) -> bool {
+    let fields: BTreeMap<&str, &RawValue> = serde_json::from_str(body).unwrap_or_default();
+    fields.get("events").is_some_and(|events| events.get() != "[]")
+}
+
 type List<'a> = Vec<&'a RawValue>;
 type ByDevice<'a, T> = BTreeMap<&'a OwnedUserId, BTreeMap<&'a OwnedDeviceId, &'a T>>;
 

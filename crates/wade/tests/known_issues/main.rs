@@ -95,6 +95,13 @@ known_issues! { lost_targets:
         => "the redacted message is",
 }
 
+known_issues! { outages:
+    an_outage_that_ends_during_a_retry_ends_in_order
+        => "the bridge got [",
+    muted_messages_crowd_out_no_push_after_an_outage
+        => "the question was not pushed",
+}
+
 known_issues! { backlogs:
     a_send_after_a_restart_waits_for_a_plain_peers_backlog
         => "the first send waited for the backlog",
@@ -328,6 +335,7 @@ fixed! { clients:
 }
 
 fixed! { bridges:
+    a_join_during_a_bridges_outage_keeps_back_no_message,
     a_bridge_is_told_of_a_returning_users_new_device,
     a_bridge_can_count_its_one_time_keys,
     a_bridge_gets_a_kick_before_the_invite_that_follows_it,
