@@ -35,9 +35,11 @@ const WRITER_SETTINGS: &str = "
     PRAGMA wal_autocheckpoint = 1024;
     PRAGMA journal_size_limit = 8388608;";
 
-// Any commit empties a reader's cache, so a large one would only hold memory.
+// Any commit empties a reader's cache, so a large one would only hold memory. The last connection to close
+// empties the log only if it has a limit.
 const READER_SETTINGS: &str = "
     PRAGMA query_only = ON;
+    PRAGMA journal_size_limit = 8388608;
     PRAGMA cache_size = -1024;";
 
 pub struct Sqlite {

@@ -6,6 +6,9 @@ use ruma::{MilliSecondsSinceUnixEpoch, UInt};
 
 use crate::{Batch, Result, Store, StreamPosition, value::params};
 
+/// A day covers any wrong time zone. A stolen key must not stay valid for as long as a clock was once ahead.
+const MOST_AHEAD: u64 = 24 * 3_600_000;
+
 /// What lets the count go on after a restart.
 pub struct ClockReading {
     pub counted: u64,
@@ -38,12 +41,12 @@ impl Store {
         Ok(self.value(sql, params![position, counted])?.unwrap_or(0))
     }
 
-    /// The present date, or the latest that was noted if the clock has gone back since.
+    /// The present date, or a slightly later one that was noted before the clock went back.
     pub fn latest_date(&self) -> Result<MilliSecondsSinceUnixEpoch> {
-        let noted: Option<u64> =
-            self.value("SELECT MAX(time) FROM stream_times", params![])?.flatten();
-        let noted = MilliSecondsSinceUnixEpoch(UInt::new_saturating(noted.unwrap_or(0)));
-        Ok(noted.max(MilliSecondsSinceUnixEpoch::now()))
+        let now = u64::from(MilliSecondsSinceUnixEpoch::now().get());
+        let sql = "SELECT MAX(time) FROM stream_times WHERE time > ?1 AND time <= ?2";
+        let noted: Option<u64> = self.value(sql, params![now, now + MOST_AHEAD])?.flatten();
+        Ok(MilliSecondsSinceUnixEpoch(UInt::new_saturating(noted.unwrap_or(now))))
     }
 
     /// The count begins at an earlier build's last note, and no later than the present `date`.

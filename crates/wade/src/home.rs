@@ -78,6 +78,16 @@ impl Home {
             import.is_none_or(|import| import.is_complete),
             "the import into {storage} is not complete; run `wade import-synapse` again"
         );
+        // PostgreSQL may have failed over, with no operator at hand. See `open_rooms`.
+        if storage.lease().is_none() && !is_restored {
+            let has_gone_back = LastCommit::of(&storage).shows_new_loss(&store);
+            ensure!(
+                !has_gone_back.with_context(|| storage.cannot_use())?,
+                "{storage} has lost commits; if its `-wal` file was left behind, put that back; \
+                 otherwise {}",
+                damaged_log::ADVICE
+            );
+        }
         // Every user ID and signature in the database carries the name.
         match store.owner().with_context(|| storage.cannot_use())? {
             Some(owner) => ensure!(
@@ -96,16 +106,6 @@ impl Home {
                 }
                 store.commit(batch).await?;
             }
-        }
-        // PostgreSQL may have failed over, with no operator at hand. See `open_rooms`.
-        if storage.lease().is_none() && !is_restored {
-            let has_gone_back = LastCommit::of(&storage).shows_new_loss(&store);
-            ensure!(
-                !has_gone_back.with_context(|| storage.cannot_use())?,
-                "{storage} has lost commits; if its `-wal` file was left behind, put that back; \
-                 otherwise {}",
-                damaged_log::ADVICE
-            );
         }
         if unused_key.try_exists()? {
             fs::remove_file(unused_key)?;

@@ -148,8 +148,10 @@ impl Node {
         for localpart in &self.localparts {
             let user = match self.register(localpart).await {
                 // Only the operator can give out the name of a lost account.
-                Err(error) => self.register_admin(localpart, SHARED_SECRET).await.or(Err(error))?,
-                Ok(user) => user,
+                Err(error) if format!("{error:#}").contains("M_USER_IN_USE") => {
+                    self.register_admin(localpart, SHARED_SECRET).await?
+                }
+                outcome => outcome?,
             };
             self.users.write().insert(localpart.clone(), user);
         }

@@ -34,8 +34,11 @@ impl Sqlite {
         let (mut header, mut sum) = ([0; HEADER], start.as_chunks::<SUM>().0[3]);
         let (size, mut first_unsound, mut follows_a_commit) = (HEADER + page.len(), None, false);
         for at in (LOG_HEADER as u64..=length.saturating_sub(size as u64)).step_by(size) {
-            log.read_exact(&mut header)?;
-            log.read_exact(&mut page)?;
+            match log.read_exact(&mut header).and_then(|()| log.read_exact(&mut page)) {
+                // A running server has emptied it.
+                Err(error) if error.kind() == ErrorKind::UnexpectedEof => break,
+                outcome => outcome?,
+            }
             // Frames with another salt are left from before the log was last begun anew.
             let is_sound = header[8..16] == start[16..24] && frames::is_sound(sum, header, &page);
             if !is_sound {

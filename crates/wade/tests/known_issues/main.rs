@@ -242,6 +242,11 @@ fixed! { partitions:
 }
 
 fixed! { operating:
+    a_copy_put_back_after_a_clean_stop_is_not_spoilt_by_a_stale_log,
+    a_live_backup_outlasts_the_erasure_of_a_redacted_message,
+    a_rotation_ends_a_stolen_key_though_the_clock_was_once_ahead,
+    a_young_server_whose_log_is_left_behind_does_not_start_empty,
+    damage_to_the_log_after_a_clean_stop_loses_nothing,
     a_standby_keeps_the_key_of_a_lost_database,
     a_restore_after_init_keeps_the_backups_key,
     migrate_finishes_on_a_database_that_holds_no_server,
