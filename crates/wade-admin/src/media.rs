@@ -77,6 +77,7 @@ pub(crate) async fn in_room(
     request: Incoming,
 ) -> Result<Json<Value>> {
     let room = rooms::named(&rooms, &request)?;
+    let is_partial = room.status().state.is_partial();
     let (is_whole, uris) = (room.read(history::is_whole).await?, mentioned_in(&room).await?);
     let (local, remote) = uris.iter().partition(|uri| uri.server_name() == media.server_name());
     let [local, remote] =
@@ -85,6 +86,9 @@ pub(crate) async fn in_room(
     // Merely looking at a room fetches nothing.
     if !is_whole {
         answer["incomplete"] = true.into();
+    }
+    if is_partial {
+        answer["org.riverbendcommons.partial_state"] = true.into();
     }
     Ok(Json(answer))
 }

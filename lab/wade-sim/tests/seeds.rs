@@ -5,18 +5,18 @@ use std::{collections::BTreeMap, process::Command};
 /// Those of the usual seeds that meet an open bug on this build. Each must fail in just that way.
 const KNOWN_FAILURES: &[KnownFailure] = &[
     KnownFailure {
-        seed: 103,
-        words: "privacy: @bob:s1 was shown the content of $Rvu5PwMDB4 (m.room.message by @ada:s1), where history was shared, at 119.466s, on a state that a peer had lied about",
-        issue: "A false state decides who reads",
+        seed: 122,
+        words: "converge: @ada:s1 and @ada:s0 differ in the content of $enbSliEi0D (join of @ada:s2 by @ada:s2), since only one has applied its redaction",
+        issue: "A redaction of a state event can apply on some servers only",
     },
     KnownFailure {
         seed: 134,
-        words: r#"converge: @ada:s1 and the oracle differ: ("m.room.member", "@ada:s2") is $4vFySSALSP (ban of @ada:s2 by @mallory:s4) and $NEgu9AF5sP (join of @ada:s2 by @ada:s2)"#,
+        words: r#"converge: @ada:s1 and the oracle differ: ("m.room.member", "@ada:s2") is $TW83M5Iq7S (ban of @ada:s2 by @mallory:s4) and $79rYRVLbLP (join of @ada:s2 by @ada:s2)"#,
         issue: "States behind invented or lost parents",
     },
     KnownFailure {
         seed: 299,
-        words: "privacy: @ada:s1 was shown the content of $XhlPMfrj25 (m.room.message by @ada:s4), where history was shared, at 70.570s, on a state that a peer had lied about",
+        words: "privacy: s1 was given the content of $J1oe49FFw4 (m.room.message by @ada:s4), where history was shared, at 69.291s, on a state that a peer had lied about",
         issue: "A false state decides who reads",
     },
 ];

@@ -290,10 +290,10 @@ async fn admin(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
         "GET /v1/rooms/{room_id}/members" | "GET /v1/rooms/{room_id}/state" => {
             (Refused, operator.get(&about(room)).await)
         }
-        "GET /v1/rooms" | "GET /v1/rooms/{room_id}" => (Flagged, operator.get(&about(room)).await),
-        "GET /v1/rooms/{room_id}/block" | "GET /v1/room/{room_id}/media" => {
-            (Same, operator.get(&about(room)).await)
+        "GET /v1/rooms" | "GET /v1/rooms/{room_id}" | "GET /v1/room/{room_id}/media" => {
+            (Flagged, operator.get(&about(room)).await)
         }
+        "GET /v1/rooms/{room_id}/block" => (Same, operator.get(&about(room)).await),
         "POST /v1/rooms/{room_id}/make_room_admin" => {
             (Refused, operator.post(&about(room), json!({ "user_id": bob.id })).await)
         }
