@@ -12,3 +12,5 @@ If it denies having it, we push again and follow the head with a dummy event, si
 **The tests.** The stories `a-message-after-synapses-purge-arrives` and `messages-after-synapses-purge-arrive-in-a-silent-room`.
 
 **The cost.** A request in each round for a head that a plain peer has soft-failed. A member that denies everything gets a dummy event out of us each time the room falls silent for a minute.
+
+No such dummy event is made while the room has a fork. It overtook the fork's own merge, so that `a_merge_leaves_synapse_with_our_state_and_its_users_see_no_dummy_event` failed in one run of two.

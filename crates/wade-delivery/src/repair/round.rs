@@ -374,6 +374,8 @@ impl Round {
         // Synapse drops a pushed event whose parents it has purged, but keeps one that it has fetched.
         if let Some(head) = dropped.iter().find(|head| !is_dummy(head))
             && self.room.status().is_steady
+            // The merge of a fork will cite it anyway.
+            && self.room.read(|view| view.fork()).await?.is_none()
         {
             let (room, peer, event) = (self.room.id(), &self.peer, head.id());
             tracing::warn!(%room, %peer, %event, "a peer lacks what it has acknowledged");
