@@ -128,4 +128,5 @@ is the machine's load average.
 - [What the audit's runs decided](the-audits-runs.md)
 - [Attacking each cure once](attacking-the-cures.md)
 - [The known wrong answers, and what became of each](the-wrong-answers.md)
+- [The bugs found since 5cb5c065, and what became of each](bugs-since-5cb5c065.md)
 - [The manual states the present, and each fact once](the-manual.md)

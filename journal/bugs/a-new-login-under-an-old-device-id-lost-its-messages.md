@@ -6,6 +6,6 @@
 
 **The cause.** Transaction IDs outlived their device.
 
-**The fix.** They go with the device, and a to-device digest names the login's family. Still open: delayed events have the same fault, and a to-device request that is retried across the upgrade comes twice.
+**The fix.** They go with the device, and a to-device digest names the login's family. The same fault in delayed events, and a retry across the upgrade, were mended later.
 
 **The test.** `a_new_login_under_an_old_device_id_loses_no_message`.
