@@ -157,3 +157,17 @@ The outcomes are model-labelled, and each file says what its fix leaves. The old
 | [`initial_state` got invites past the rate and the block](bugs/initial-state-gets-invites-past-the-rate-and-the-block.md) | fixed |
 | [`wade migrate` never finished on a database that held no server](bugs/migrate-of-an-unstarted-database-can-never-finish.md) | fixed |
 | [`wade restored` as root turned off the check for lost commits](bugs/restored-as-root-turns-off-the-check-for-lost-commits.md) | fixed |
+
+## What the fixes cost
+
+Three runs of each build, by turns, with the `profiling` profile on an idle machine with 32 cores. The first run of `e0c6c60f` had to wait for its host's CPU.
+
+| | `5cb5c065` | `e0c6c60f` |
+|---|---|---|
+| `lone-join`: time to speak | 1.54, 1.53, 1.36 s | 1.41, 1.43, 1.47 s |
+| full state | 22.6, 22.1, 23.8 s | 28.4, 23.2, 25.9 s |
+| the newcomer's CPU | 41, 41, 43 s | 51, 43, 49 s |
+| `falls-behind`: time to return | 7.68, 7.39, 7.69 s | 7.21, 7.63, 7.49 s |
+| peak memory | 176, 174, 179 MiB | 180, 181, 181 MiB |
+
+Full state may come a few seconds later. Which fix would cause that is not known. The third `lone-join` of `5cb5c065` broke `join`, with 3.12 s to converse.

@@ -99,13 +99,15 @@ impl Remote {
             let departure = record.as_ref().map(Departure::of).unwrap_or_default();
             if let Some(newer) = record.filter(|it| overtakes(it, began)) {
                 // The resident itself can send an invite, and take it back.
-                self.end_join(&join, began, asked_at.filter(|_| newer.outside.is_some())).await?;
-                tracing::debug!(room = %join.room, user = %join.user, "an unfinished join was overtaken");
-                return Ok(());
+                let abandoned = asked_at.filter(|_| newer.outside.is_some());
+                return self.end_overtaken(&join, began, abandoned).await;
             }
             let (room, user) = (join.room.clone(), join.user.clone());
             let earlier = self.store.read(move |store| store.sent_joins(&room, &user)).await?;
             let outcome = self.shake_hands(&join, departure, &earlier, || ()).await;
+            if outcome.as_ref().is_err_and(is_overtaken) {
+                return self.end_overtaken(&join, began, asked_at).await;
+            }
             match pauses.next().filter(|_| outcome.as_ref().is_err_and(may_pass)) {
                 Some(pause) => {
                     drop(under_way);
@@ -120,6 +122,17 @@ impl Remote {
                 }
             }
         }
+    }
+
+    async fn end_overtaken(
+        &self,
+        join: &BegunJoin,
+        began: StreamPosition,
+        abandoned: Option<MilliSecondsSinceUnixEpoch>,
+    ) -> Result<()> {
+        self.end_join(join, began, abandoned).await?;
+        tracing::debug!(room = %join.room, user = %join.user, "an unfinished join was overtaken");
+        Ok(())
     }
 
     pub(super) async fn note_as_sent(&self, join: &Pdu) -> Result<()> {
