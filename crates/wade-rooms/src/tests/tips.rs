@@ -14,8 +14,10 @@ use super::{
 };
 use crate::{Display, engine::Demand};
 
-fn listed_tips(server: &Server) -> Vec<ruma::OwnedEventId> {
-    server.engine.status().tips.iter().map(|tip| tip.event_id()).collect()
+/// A message that lacks an auth event is offered only once that seems lost.
+fn offered_when_overdue(server: &mut Server) -> Vec<ruma::OwnedEventId> {
+    (0..2).for_each(|_| server.engine.review_waiting().unwrap());
+    server.tips_for("hub")
 }
 
 #[test]
@@ -304,10 +306,10 @@ fn the_events_of_servers_whose_joins_are_lost_or_cut_off_are_tips_within_one_sha
         server.push(&model, &survivor);
         server.engine.set_aside(&survivor).unwrap();
         server.run();
-        assert!(listed_tips(&server).contains(&survivor));
+        assert!(offered_when_overdue(&mut server).contains(&survivor));
     }
 
-    let tips = listed_tips(&server);
+    let tips = offered_when_overdue(&mut server);
     assert!(tips.contains(&members) && tips.len() == 33);
 }
 
@@ -406,7 +408,7 @@ fn an_event_whose_auth_event_is_lost_stays_a_tip_though_its_child_is_stored() {
         let order = if is_child_first { [&child, &survivor] } else { [&survivor, &child] };
         order.into_iter().for_each(|id| server.push(&model, id));
 
-        assert!(listed_tips(&server).contains(&survivor), "{is_child_first}");
+        assert!(offered_when_overdue(&mut server).contains(&survivor), "{is_child_first}");
     }
 }
 

@@ -98,13 +98,22 @@ async fn a_rejected_event_that_only_one_server_has_reaches_the_others() {
 /// A peer takes for lost what a page lacks.
 #[tokio::test]
 async fn a_page_does_not_leave_out_a_message_whose_state_is_still_being_sought() {
+    a_page_has_a_message_without_a_state(10).await;
+}
+
+#[tokio::test]
+async fn a_page_does_not_leave_out_such_a_message_though_it_is_far_ahead() {
+    a_page_has_a_message_without_a_state(100).await;
+}
+
+async fn a_page_has_a_message_without_a_state(depth: u64) {
     let world = World::new();
     let (hub, author, reader) =
         tokio::join!(world.wade(), Puppet::new(&world), Puppet::new(&world));
     let ada = hub.user("ada").await;
     let room = &ada.create_public_room().await;
     reader.join(room, hub.name()).await;
-    let pen = Pen::of(&author, &hub, &ada, room).await.at_depth(10);
+    let pen = Pen::of(&author, &hub, &ada, room).await.at_depth(depth);
     let lost = pen.message("Lost", &ada.say(room, "Welcome").await);
     let child = pen.message("What follows it", lost.id().as_str());
     push(&author, &hub, &[pdu(&child)]).await.ok();
@@ -117,7 +126,10 @@ async fn a_page_does_not_leave_out_a_message_whose_state_is_still_being_sought()
     });
 
     let page = page.await.ok();
-    assert_eq!(page["pdus"][0]["content"]["body"], "What follows it", "{page}");
+    assert_eq!(
+        page["pdus"][0]["content"]["body"], "What follows it",
+        "the page leaves it out: {page}"
+    );
 }
 
 /// The holder has long been shown its ban, and pushes nothing. The event's own server has lost it.
