@@ -106,6 +106,7 @@ impl Writer {
     /// After any failure the engine is thrown away, and the next turn loads what is on disk.
     fn turn(&self, engine: Option<Engine>, mut group: Vec<Box<dyn Job>>) -> Option<Idle> {
         let outcome = self.commit(engine, &mut group);
+        tracing::debug!(room = %self.cache.id, "the turn is over");
         let committed = outcome.as_ref().map(drop).map_err(Error::clone);
         group.into_iter().for_each(|job| job.answer(committed.clone()));
         outcome.inspect_err(|error| tracing::error!(room = %self.cache.id, "{error}")).ok()

@@ -26,9 +26,11 @@ use wade_store::{
 };
 
 use crate::{
-    data_dir::{DataDir, SIGNING_KEY_FILE},
+    data_dir::DataDir,
     health::{READINESS_PATH, with_health},
     listener::Listener,
+    settings::Settings,
+    standby_files,
     storage::Storage,
     uploads,
 };
@@ -42,16 +44,17 @@ const CHECK_UPLOADS_EVERY: Duration = Duration::from_secs(10);
 
 /// Returns once this process has the right to write, and refuses requests until then.
 pub(crate) async fn stand_by(
-    folder: DataDir,
+    mut folder: DataDir,
     address: &Address,
-    media: &wade_media::Settings,
+    settings: &Settings,
     listeners: [&Listener; 2],
 ) -> Result<Storage> {
+    let (media, mode) = (&settings.media, settings.registration.mode);
     let mut candidate = Candidate::new(address);
     let refusing = CancellationToken::new();
     let _until_active = refusing.drop_guard_ref();
     let mut idle_listeners = Some(listeners);
-    let (mut was_reachable, mut next_check, mut has_key) = (true, Instant::now(), false);
+    let (mut was_reachable, mut next_check, mut has_files) = (true, Instant::now(), false);
     loop {
         let outcome;
         (outcome, candidate) = spawn_blocking(move || {
@@ -63,19 +66,11 @@ pub(crate) async fn stand_by(
             Ok(Some(postgres)) => return Storage::on_postgres(folder, postgres),
             Ok(None) => {
                 was_reachable = true;
-                if !has_key {
-                    let key;
-                    (key, candidate) =
-                        spawn_blocking(move || (candidate.secret(SIGNING_KEY_FILE), candidate))
-                            .await?;
-                    // After a loss of the database, this process may be the first to start.
-                    if let Ok(Some(key)) = key {
-                        has_key = true;
-                        let copy = |()| folder.secret(SIGNING_KEY_FILE, || key);
-                        if let Err(error) = folder.discard_unused_secrets().and_then(copy) {
-                            tracing::warn!("{error:#}");
-                        }
-                    }
+                if !has_files {
+                    (has_files, folder, candidate) = spawn_blocking(move || {
+                        (standby_files::make(&folder, &mut candidate, mode), folder, candidate)
+                    })
+                    .await?;
                 }
                 if Instant::now() >= next_check {
                     next_check = Instant::now() + CHECK_UPLOADS_EVERY;

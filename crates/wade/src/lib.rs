@@ -32,6 +32,7 @@ mod rotate_key;
 mod secrets;
 mod serve;
 mod settings;
+mod standby_files;
 mod storage;
 mod tls;
 mod uploads;

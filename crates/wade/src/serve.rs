@@ -51,7 +51,7 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
     let storage = match &settings.postgres {
         None => Storage::local(folder)?,
         Some(address) => tokio::select! {
-            storage = availability::stand_by(folder, address, &settings.media, [&clients, &peers]) => storage?,
+            storage = availability::stand_by(folder, address, &settings, [&clients, &peers]) => storage?,
             () = &mut stop_signal => return Ok(()),
         },
     };

@@ -145,7 +145,14 @@ impl Server {
     /// Waits until it has logged `text`.
     pub(crate) async fn logs(&self, text: &str) {
         let what = format!("{} logs \"{text}\"", self.name());
-        eventually(&what, async || self.log().contains(text).then_some(())).await;
+        eventually(&what, async || {
+            let log = self.log();
+            let (before, after) = log.split_once(text)?;
+            // The engine logs in mid-turn, and readers see the change only once that is committed.
+            let is_from_engine = before.rsplit('\n').next()?.contains(" wade_rooms::engine");
+            (!is_from_engine || after.contains("the turn is over")).then_some(())
+        })
+        .await;
     }
 
     /// `wade <subcommand>` with this server's settings, ready for more arguments.

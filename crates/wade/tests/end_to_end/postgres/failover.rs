@@ -1,6 +1,10 @@
 //! Two processes of one server, of which the active one is lost under load.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeSet,
+    os::unix::fs::DirEntryExt,
+    time::{Duration, Instant},
+};
 
 use rustix::process::Signal;
 use tokio::{
@@ -161,4 +165,25 @@ async fn a_standby_serves_the_media_that_the_killed_process_accepted() {
     let client = standby.client().with_token(&ada.token);
     eventually("the standby has taken over", async || client.is_ready().await.then_some(())).await;
     assert_eq!(download(&client, &uri).await.body(), "Soldering");
+}
+
+#[tokio::test]
+async fn a_takeover_has_no_file_to_make() {
+    let mut active = Server::new(&World::on_postgres());
+    active.set("registration.mode", "token");
+    let mut standby = active.second_process();
+    active.start().await;
+    standby.start_as_standby().await;
+    let files = || {
+        let entries = std::fs::read_dir(standby.data_dir()).unwrap().map(Result::unwrap);
+        let files = entries.filter(|it| it.path().is_file());
+        BTreeSet::from_iter(files.map(|it| (it.file_name(), it.ino())))
+    };
+    let before = files();
+
+    active.kill();
+    let is_ready = async || standby.client().is_ready().await.then_some(());
+    eventually("the standby has taken over", is_ready).await;
+
+    assert_eq!(files(), before);
 }
