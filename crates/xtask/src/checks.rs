@@ -18,6 +18,7 @@ const NO_ATTACKS: &[&str] = &["--skip", ATTACKS[0]];
 /// About half of the attacks.
 const FLOODS: &[&str] = &["security::floods::", "security::unauthenticated::"];
 const OTHER_ATTACKS: &[&str] = &[ATTACKS[0], "--skip", FLOODS[0], "--skip", FLOODS[1]];
+const FAILOVER_CORES: usize = 2;
 
 pub(crate) fn quick() -> Result<()> {
     prepare()?;
@@ -73,6 +74,7 @@ pub(crate) fn scenarios() -> Result<()> {
         let commands = scenarios.iter().copied().map(lab::scenario).collect::<Result<_>>()?;
         anyhow::Ok(Stage { name, share: 1, commands })
     };
+    time_failovers()?;
     let faults = ["chaos-short", "fanout-gaps", "falls-behind", "wild-short"];
     side_by_side::run(vec![stage("faults", &faults)?])?;
     // Its 310 servers need the whole machine.
@@ -80,6 +82,15 @@ pub(crate) fn scenarios() -> Result<()> {
         side_by_side::run(vec![stage("peak", &["peak-300"])?])?;
     }
     Ok(())
+}
+
+/// All at once and on few cores, so that each has the others' servers and traffic for a load.
+fn time_failovers() -> Result<()> {
+    let mut commands = Suites::build()?.commands(|name| name == END_TO_END)?;
+    for command in &mut commands {
+        command.args(["postgres::failover::", "--test-threads=8"]).env("TIME_FAILOVERS", "1");
+    }
+    side_by_side::run_on_few(FAILOVER_CORES, Stage { name: "failovers", share: 1, commands })
 }
 
 fn is_unit_test(suite: &str) -> bool {

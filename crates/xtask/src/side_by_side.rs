@@ -46,7 +46,17 @@ pub(crate) fn run(stages: Vec<Stage>) -> Result<()> {
             threads.into_iter().map(|it| it.join().expect("a stage does not panic")).collect()
         })
     };
-    let failures = outcomes.into_iter().collect::<Result<Vec<_>>>()?.concat();
+    ensure_none(&outcomes.into_iter().collect::<Result<Vec<_>>>()?.concat())
+}
+
+/// Runs one stage on no more than `count` cores.
+pub(crate) fn run_on_few(count: usize, stage: Stage) -> Result<()> {
+    let own = Vec::from_iter(cores()?.into_iter().take(count));
+    // On a thread of its own, so that this one keeps its cores.
+    ensure_none(&thread::spawn(move || stage.run_on(&own)).join().expect("a stage does not panic")?)
+}
+
+fn ensure_none(failures: &[String]) -> Result<()> {
     ensure!(failures.is_empty(), "these failed:\n{}", failures.join("\n"));
     Ok(())
 }

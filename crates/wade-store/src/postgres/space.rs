@@ -7,8 +7,10 @@ use super::readers::Readers;
 use crate::{Result, value::Row};
 
 /// Each of our tables, with its pages, the bytes of all its files, and how many indexes it has.
+/// One that has just been dropped has no size.
 const TABLES: &str = "
-    SELECT quote_ident(relname), pg_relation_size(oid) / 8192, pg_total_relation_size(oid),
+    SELECT quote_ident(relname), COALESCE(pg_relation_size(oid) / 8192, 0),
+        COALESCE(pg_total_relation_size(oid), 0),
         (SELECT COUNT(*) FROM pg_index WHERE indrelid = oid)
     FROM pg_class WHERE relkind = 'r' AND relnamespace = current_schema()::regnamespace";
 

@@ -4,6 +4,7 @@
 
 mod commits;
 mod copy;
+mod dropped_tables;
 mod lease;
 mod statements;
 

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    env,
     os::unix::fs::DirEntryExt,
     time::{Duration, Instant},
 };
@@ -23,6 +24,8 @@ use crate::{
 
 /// From losing the active process to the next acknowledged message.
 const FAILOVER_LIMIT: Duration = Duration::from_secs(5);
+/// Set where these tests run among the scenarios, under a load that is the same each time.
+const IS_TIMED: &str = "TIME_FAILOVERS";
 
 struct Pair {
     active: Server,
@@ -52,7 +55,9 @@ impl Pair {
         let began = Instant::now();
         Traffic::new(vec![self.standby.client().address()], &self.ada, &self.room).say(text).await;
         println!("{text}: failed over in {:?}", began.elapsed());
-        assert!(began.elapsed() < FAILOVER_LIMIT, "it took {:?}", began.elapsed());
+        if env::var_os(IS_TIMED).is_some() {
+            assert!(began.elapsed() < FAILOVER_LIMIT, "it took {:?}", began.elapsed());
+        }
     }
 }
 
