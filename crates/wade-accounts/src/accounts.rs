@@ -80,14 +80,18 @@ impl Accounts {
         if namesakes.is_empty() { Ok(user_id) } else { Err(user_in_use()) }
     }
 
-    /// [`Self::available`] for somebody who picks their own name. One that rooms know from before a
+    /// [`Self::available`] for somebody who picks their own name. One from before a
     /// lost disk comes with its memberships and power, so it takes an admin's word.
     pub async fn available_to_anyone(&self, username: &str) -> Result<OwnedUserId> {
         let user_id = self.available(username).await?;
         let id = user_id.clone();
         let was_lost = move |store: &Store| -> Result<bool> {
             Ok(store.time_since_restore()?.is_some()
-                && store.memberships(&id)?.iter().any(|it| it.membership != Membership::Invite))
+                && (store.has_lost_account(&id)?
+                    || store
+                        .memberships(&id)?
+                        .iter()
+                        .any(|it| it.membership != Membership::Invite)))
         };
         if self.store.read(was_lost).await? {
             let why =

@@ -3,7 +3,7 @@
 use ruma::{OwnedMxcUri, OwnedServerName, OwnedUserId, ServerName, UserId};
 use serde::Serialize;
 
-use crate::{Batch, Result, Store, devices::TokenHash, value::params};
+use crate::{Batch, Result, Store, devices::TokenHash, ledger::Entry, value::params};
 
 /// The sender of server notices, whose name nobody may take.
 pub const NOTICES_LOCALPART: &str = "_server";
@@ -158,6 +158,7 @@ impl Batch {
 
     /// The batch ends in a conflict if the user ID is taken.
     pub fn add_account(&mut self, user: &UserId, account: Account, displayname: &str) {
+        self.entries.push(Entry::Created(user.to_owned()));
         let Account { password_hash, is_admin, is_deactivated } = account;
         let params = params![user, password_hash, displayname, is_admin, is_deactivated];
         let sql =
@@ -167,16 +168,21 @@ impl Batch {
     }
 
     pub fn set_admin(&mut self, user: &UserId, is_admin: bool) {
+        if !is_admin {
+            self.entries.push(Entry::Demoted(user.to_owned()));
+        }
         let sql = "UPDATE accounts SET is_admin = ?2 WHERE user_id = ?1 AND is_deactivated = 0";
         self.push(sql, params![user, is_admin]);
     }
 
     pub fn set_suspended(&mut self, user: &UserId, is_suspended: bool) {
+        self.entries.push(Entry::Suspended(user.to_owned(), is_suspended));
         let sql = "UPDATE accounts SET is_suspended = ?2 WHERE user_id = ?1";
         self.push(sql, params![user, is_suspended]);
     }
 
     pub fn set_locked(&mut self, user: &UserId, is_locked: bool) {
+        self.entries.push(Entry::Locked(user.to_owned(), is_locked));
         self.push(
             "UPDATE accounts SET is_locked = ?2 WHERE user_id = ?1",
             params![user, is_locked],
@@ -191,6 +197,7 @@ impl Batch {
     }
 
     pub fn set_erased(&mut self, user: &UserId, is_erased: bool) {
+        self.entries.push(Entry::Erased(user.to_owned(), is_erased));
         self.push(
             "UPDATE accounts SET is_erased = ?2 WHERE user_id = ?1",
             params![user, is_erased],
@@ -202,6 +209,7 @@ impl Batch {
     }
 
     pub fn reactivate_account(&mut self, user: &UserId) {
+        self.entries.push(Entry::Reactivated(user.to_owned()));
         self.push("UPDATE accounts SET is_deactivated = 0 WHERE user_id = ?1", params![user]);
     }
 
@@ -219,6 +227,7 @@ impl Batch {
     }
 
     pub fn set_password_hash(&mut self, user: &UserId, hash: String) {
+        self.entries.push(Entry::PasswordHash(user.to_owned(), hash.clone()));
         let sql =
             "UPDATE accounts SET password_hash = ?2 WHERE user_id = ?1 AND is_deactivated = 0";
         self.push(sql, params![user, hash]);
@@ -226,6 +235,7 @@ impl Batch {
 
     /// Also removes the user's profile, and what they have stored for their own use.
     pub fn deactivate_account(&mut self, user: &UserId) {
+        self.entries.push(Entry::Deactivated(user.to_owned()));
         for sql in [
             "UPDATE accounts SET is_deactivated = 1, is_admin = 0, password_hash = NULL,
                 displayname = NULL, avatar_url = NULL

@@ -5,6 +5,7 @@ use wade_graph::EventHash;
 use crate::{
     Result, StreamPosition, Transaction, Value,
     change_index::{Kind, Subject},
+    ledger::Entry,
     numbers::RoomNumber,
     tables::{Changes, Table},
 };
@@ -20,6 +21,8 @@ pub struct Batch {
     pub(crate) targets: Vec<EventHash>,
     /// What the commit records in the index of changes.
     pub(crate) touched: Vec<(Subject, Kind)>,
+    /// What it writes to the ledger.
+    pub(crate) entries: Vec<Entry>,
 }
 
 #[derive(Debug)]

@@ -6,7 +6,7 @@
 use std::{
     collections::HashSet,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering},
     },
 };
@@ -18,6 +18,7 @@ use crate::{
     Batch, Database, Limits, Result, StreamPosition,
     batch::run_statements,
     change_index::{ChangeIndex, Kind, Subject},
+    ledger::Ledger,
     redaction_targets::Targets,
     runs::{Run, last_position},
     tables::{Changes, Memory},
@@ -36,6 +37,7 @@ pub(crate) struct Committer {
     durable: AtomicU64,
     pub(crate) targets: Targets,
     pub(crate) change_index: ChangeIndex,
+    pub(crate) ledger: OnceLock<Ledger>,
 }
 
 #[derive(Default)]
@@ -70,6 +72,7 @@ impl Committer {
             }),
             change_index: ChangeIndex::new(last, run.number),
             durable: last.0.into(),
+            ledger: OnceLock::new(),
         })
     }
 
@@ -121,6 +124,7 @@ impl Committer {
         self.recall(turn)?;
         batches.iter_mut().for_each(|batch| turn.touched.extend(batch.touched.drain(..)));
         let (mut outcomes, mut changes, mut written) = (Vec::new(), Changes::default(), None);
+        let mut entries = Vec::new();
         self.database.transaction(&mut |transaction| {
             turn.unrecorded.map(|run| run.record(transaction)).transpose()?;
             let placed = Vec::from_iter(batches.drain(..).map(|batch| {
@@ -128,8 +132,9 @@ impl Committer {
                 (batch, turn.given)
             }));
             let ran = run_statements(&placed, transaction)?;
-            for ((batch, position), outcome) in placed.into_iter().zip(ran) {
+            for ((mut batch, position), outcome) in placed.into_iter().zip(ran) {
                 if outcome.is_ok() {
+                    entries.extend(batch.entries.drain(..).map(|entry| (position, entry)));
                     changes.extend(batch.into_changes(position));
                 }
                 outcomes.push(outcome.map(|()| position));
@@ -145,6 +150,9 @@ impl Committer {
         turn.unrecorded = None;
         self.durable.store(turn.given.0, Ordering::Release);
         self.change_index.record(turn.given, std::mem::take(&mut turn.touched));
+        if let Some(ledger) = self.ledger.get() {
+            ledger.append(&entries);
+        }
         Ok(outcomes)
     }
 

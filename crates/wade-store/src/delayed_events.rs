@@ -1,9 +1,9 @@
 //! Events that our users have asked us to send later. Times are in milliseconds.
 
-use ruma::{DeviceId, OwnedRoomId, OwnedUserId, UserId};
-use serde_json::{json, value::RawValue};
+use ruma::{DeviceId, EventId, OwnedRoomId, OwnedUserId, UserId};
+use serde_json::value::RawValue;
 
-use crate::{Batch, Result, Store, value::params};
+use crate::{Batch, Result, Store, ledger::Entry, value::params};
 
 #[derive(Clone, Debug)]
 pub struct DelayedEvent {
@@ -59,6 +59,12 @@ impl Store {
                 }
             };
         Ok(self.row(sql, params![id])?.map(event))
+    }
+
+    /// Whether one of `user`'s delayed events is known to have become `event`.
+    pub fn is_outcome_of_a_delay(&self, user: &UserId, event: &EventId) -> Result<bool> {
+        let sql = "SELECT 1 FROM delayed_events WHERE user_id = ?1 AND outcome LIKE ?2";
+        Ok(self.value::<i64>(sql, params![user, format!("%{event}%")])?.is_some())
     }
 
     /// The IDs of a user's scheduled events, each with when it is due, the soonest first.
@@ -136,12 +142,19 @@ impl Batch {
     pub fn finalise_delayed_event(
         &mut self,
         event: &DelayedEvent,
-        outcome: String,
+        outcome: &serde_json::Value,
         now: u64,
         kept: u32,
     ) {
-        let sql = "UPDATE delayed_events SET outcome = ?2, due = ?3 WHERE delay_id = ?1";
-        self.push(sql, params![&*event.id, outcome, now]);
+        // If it was sent, its room says so after a restore, or else has lost it and needs it again.
+        if outcome["event_id"].is_null() {
+            self.entries.push(Entry::DelayedEventNotSent(
+                event.id.clone(),
+                outcome.to_string(),
+                now,
+            ));
+        }
+        self.set_outcome(&event.id, outcome.to_string(), now);
         self.push(
             "DELETE FROM delayed_events WHERE user_id = ?1 AND outcome IS NOT NULL
              AND due < (SELECT due FROM delayed_events WHERE user_id = ?1 AND outcome IS NOT NULL
@@ -150,25 +163,20 @@ impl Batch {
         );
     }
 
+    pub(crate) fn set_outcome(&mut self, delay_id: &str, outcome: String, now: u64) {
+        let sql = "UPDATE delayed_events SET outcome = ?2, due = ?3 WHERE delay_id = ?1";
+        self.push(sql, params![delay_id, outcome, now]);
+    }
+
     pub fn empty_delayed_event(&mut self, id: &str) {
         self.push("UPDATE delayed_events SET content = '{}' WHERE delay_id = ?1", params![id]);
     }
 
     pub fn drop_events_scheduled_by(&mut self, user: &UserId) {
+        self.entries.push(Entry::DelayedEventsDropped(user.to_owned()));
         self.push(
             "DELETE FROM delayed_events WHERE user_id = ?1 AND outcome IS NULL",
             params![user],
         );
-    }
-
-    /// After a restore, those that are due by `now` may have been sent in the time that is lost. They
-    /// end in an error, so that none goes out twice and their senders can still read them.
-    pub fn give_up_overdue_events(&mut self, now: u64) {
-        let why = "The server was restored from a backup, and cannot tell whether this was sent";
-        let outcome =
-            json!({ "error": { "errcode": "M_UNKNOWN", "error": why }, "finalised_ts": now });
-        let sql =
-            "UPDATE delayed_events SET outcome = ?1, due = ?2 WHERE outcome IS NULL AND due <= ?2";
-        self.push(sql, params![outcome.to_string(), now]);
     }
 }

@@ -5,6 +5,7 @@ use ruma::{DeviceId, OwnedDeviceId, OwnedUserId, UserId};
 use crate::{
     Batch, Result, Store,
     change_index::Kind,
+    ledger::Entry,
     value::{column_type, params},
 };
 
@@ -179,6 +180,7 @@ impl Batch {
         now: u64,
         address: Option<String>,
     ) {
+        self.entries.push(Entry::LoggedIn(user.to_owned(), device.to_owned()));
         let (refresh, expiry) = tokens.refresh.unzip();
         let sql = "DELETE FROM appservice_sessions WHERE user_id = ?1 AND device_id = ?2";
         self.push(sql, params![user, device]);
@@ -208,6 +210,15 @@ impl Batch {
         );
     }
 
+    /// A soft logout: the device stays, and no token opens it.
+    pub(crate) fn end_tokens_of(&mut self, user: &UserId, device: &DeviceId) {
+        self.push(
+            "UPDATE devices SET token_hash = ?3, refresh_hash = NULL, previous_refresh_hash = NULL
+             WHERE user_id = ?1 AND device_id = ?2",
+            params![user, device, TokenHash(rand::random())],
+        );
+    }
+
     /// Gives new tokens to the device whose refresh token is `used`, if there is one.
     pub fn refresh_tokens(&mut self, used: TokenHash, tokens: TokenHashes) {
         let (refresh, expiry) = tokens.refresh.unzip();
@@ -234,6 +245,7 @@ impl Batch {
 
     /// Also removes the device's keys, and the messages that wait for it.
     pub fn remove_device(&mut self, user: &UserId, device: &DeviceId) {
+        self.entries.push(Entry::LoggedOut(user.to_owned(), device.to_owned()));
         self.touch((user, device), Kind::OneTimeKeys);
         self.touch((user, device), Kind::ToDevice);
         self.remove_pushers_of(user, device);

@@ -34,6 +34,7 @@ pub mod imports;
 pub mod joins;
 mod keys;
 pub mod knocks;
+mod ledger;
 pub mod log_index;
 pub mod media;
 mod notice_rooms;

@@ -56,8 +56,13 @@ impl Store {
         batch.push("INSERT INTO restores VALUES (?1) ON CONFLICT DO NOTHING", params![present]);
     }
 
+    /// Whether the database lacks that commit, and its loss has yet to be dealt with.
+    pub fn has_newly_lost(&self, moment: Moment) -> Result<bool> {
+        Ok(!self.has_seen(moment) && !self.has_noted_loss_of(moment)?)
+    }
+
     /// Whether a restore has been noted since this database parted from the history that had `lost`.
-    pub fn has_noted_loss_of(&self, lost: Moment) -> Result<bool> {
+    fn has_noted_loss_of(&self, lost: Moment) -> Result<bool> {
         let (noted, shared) =
             (self.restored_runs()?, self.last_position_before(self.loss_of(lost)));
         Ok(self.runs.iter().any(|run| run.start > shared && noted.contains(&run.number)))

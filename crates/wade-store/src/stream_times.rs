@@ -35,6 +35,12 @@ impl Store {
         Ok(self.value(sql, params![time, now, StreamPosition(u64::MAX)])?.flatten())
     }
 
+    /// A position that the stream had reached before the system's clock showed `date`.
+    pub fn position_before_date(&self, date: u64) -> Result<Option<StreamPosition>> {
+        let sql = "SELECT MAX(position) FROM stream_times WHERE time < ?1";
+        Ok(self.value(sql, params![date])?.flatten())
+    }
+
     /// The date at a `counted` time, going by the note at its [position](Self::position_at).
     pub fn date_at(&self, position: StreamPosition, counted: u64) -> Result<u64> {
         let sql = "SELECT time - counted + ?2 FROM stream_times WHERE position = ?1";

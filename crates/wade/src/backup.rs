@@ -98,8 +98,21 @@ fn copy(
     let database = SqliteFile::open(&path).with_context(cannot_use)?;
     let owner = database.owner().with_context(cannot_use)?;
     ensure!(owner == server_name.as_str(), "{} belongs to {owner}", from.display());
+    ensure!(
+        !database.has_unfinished_import().with_context(cannot_use)?,
+        "the import into {} is not complete; run `wade import-synapse` again",
+        path.display()
+    );
 
     let to = DataDir::open(to)?;
+    let origin = format!("{:?} {:?}", fs::canonicalize(&path)?, fs::metadata(&path)?.modified()?);
+    if purpose == Purpose::Restore
+        && fs::read_to_string(to.path().join(RESTORED_FILE)).is_ok_and(|it| it == origin)
+        && to.path().join(Sqlite::FILE).try_exists()?
+    {
+        // It was interrupted after it had copied everything.
+        return Ok(());
+    }
     // Even a log without its database would be played into the new one.
     for name in [Sqlite::FILE, Sqlite::LOG_FILE] {
         let old = to.path().join(name);
@@ -107,11 +120,14 @@ fn copy(
     }
     // First, so that no server starts on what an interrupted restore has left.
     if purpose == Purpose::Restore {
-        to.create(RESTORED_FILE, |_| Ok(()))?;
+        to.create(RESTORED_FILE, |draft| Ok(fs::write(draft, origin)?))?;
         to.discard_unused_secrets()?;
     }
     damaged_log::check_unlocked(from).with_context(cannot_use)?;
     database.check().with_context(cannot_use)?;
+    if purpose == Purpose::Backup {
+        damaged_log::check_last_commit(from, &database).with_context(cannot_use)?;
+    }
     for name in LASTING_SECRETS {
         let (secret, kept) = (from.join(name), to.path().join(name));
         if secret.try_exists()? && !kept.try_exists()? {

@@ -16,7 +16,9 @@ use crate::{
 /// `wade restored`, which is also the last step of `wade restore` from a `backup`.
 pub(crate) async fn restored(settings: &Settings, backup: Option<&Path>) -> Result<()> {
     let storage = existing_storage(settings)?;
-    storage.folder.create(RESTORED_FILE, |_| Ok(()))?;
+    if backup.is_none() {
+        storage.folder.create(RESTORED_FILE, |_| Ok(()))?;
+    }
     let home = Home::open(storage, &settings.server_name).await?;
     reconcile_keys(&home, backup).await?;
     home.open_rooms().await?;

@@ -5,7 +5,10 @@ use std::{fs::File, path::Path};
 use anyhow::{Context, Result, ensure};
 use wade_store::{Sqlite, SqliteFile};
 
-use crate::data_dir::{DataDir, RESTORED_FILE};
+use crate::{
+    data_dir::{DataDir, RESTORED_FILE},
+    last_commit::LastCommit,
+};
 
 pub(crate) const ADVICE: &str =
     "restore a backup, or run `wade restored` to go on without the lost commits";
@@ -24,6 +27,16 @@ pub(crate) fn check(folder: &DataDir) -> Result<()> {
     SqliteFile::open(&database).and_then(|it| it.check()).with_context(cannot_use)?;
     let file = File::options().write(true).open(&log).with_context(cannot_use)?;
     file.set_len(sound).and_then(|()| file.sync_all()).with_context(cannot_use)
+}
+
+/// For a command that copies the database, so that the copy does not pass for whole.
+pub(crate) fn check_last_commit(folder: &Path, database: &SqliteFile) -> Result<()> {
+    ensure!(
+        folder.join(RESTORED_FILE).try_exists()?
+            || !LastCommit::in_folder(folder).is_ahead_of(database)?,
+        "it has lost commits; if its `-wal` file was left behind, put that back; otherwise {ADVICE}"
+    );
+    Ok(())
 }
 
 /// For a folder in which a server may be running. A frame that is just being written can pass for

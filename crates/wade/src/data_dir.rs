@@ -14,7 +14,10 @@ use wade_store::Sqlite;
 use crate::secrets::key_version;
 
 /// Says that the database has been put back to an earlier copy. The next start removes it.
+/// `wade restore` names its backup there, so that it can go on after an interruption.
 pub(crate) const RESTORED_FILE: &str = "restored";
+/// Says that a database which holds no server yet is meant for an import from Synapse.
+pub(crate) const IMPORTING_FILE: &str = "importing";
 /// Says that the server is in PostgreSQL, so that a command which lacks its URL does not turn to SQLite.
 pub(crate) const ON_POSTGRES_FILE: &str = "on-postgresql";
 /// What `wade migrate` leaves of the database.

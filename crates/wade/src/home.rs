@@ -3,15 +3,16 @@
 use std::{fs, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use ruma::{MilliSecondsSinceUnixEpoch, ServerName};
+use ruma::ServerName;
 use wade_graph::Identity;
 use wade_rooms::Rooms;
 use wade_store::{Batch, Store};
 
 use crate::{
     damaged_log,
-    data_dir::{RESTORED_FILE, SIGNING_KEY_FILE, UNUSED_KEY_FILE},
+    data_dir::{IMPORTING_FILE, RESTORED_FILE, SIGNING_KEY_FILE, UNUSED_KEY_FILE},
     last_commit::LastCommit,
+    ledger,
     secrets::{key_version, new_signing_key},
     storage::Storage,
 };
@@ -95,6 +96,13 @@ impl Home {
                 "{storage} belongs to {owner}, and `server_name` cannot be changed"
             ),
             None => {
+                let importing = storage.folder.path().join(IMPORTING_FILE);
+                ensure!(
+                    !importing.try_exists()?,
+                    "the import into {storage} is not complete; run `wade import-synapse` again, or \
+                     remove {} to start without any data",
+                    importing.display()
+                );
                 let mut batch = Batch::default();
                 batch.set_owner(server_name);
                 let unused = storage.folder.unused_key_version();
@@ -116,16 +124,18 @@ impl Home {
     }
 
     /// If the database is known to be older than it was, this sees to it that no one-time key is handed
-    /// out twice, and that no room signs before it has caught up.
+    /// out twice, that no session comes back, and that no room signs before it has caught up.
     pub(crate) async fn open_rooms(&self) -> Result<Rooms> {
         let Self { identity, store, storage } = self;
         let rooms = Rooms::open(store.clone(), identity.clone()).await;
         let rooms = rooms.with_context(|| storage.cannot_use())?;
         let restored = storage.folder.path().join(RESTORED_FILE);
         let is_restored = restored.try_exists()?;
-        let last_commit = LastCommit::of(storage);
-        let has_gone_back = last_commit.shows_new_loss(store);
-        let has_gone_back = has_gone_back.with_context(|| storage.cannot_use())?;
+        let (ledgers, mut has_gone_back) = (ledger::places(&storage.folder), false);
+        let notes = ledgers.iter().map(|folder| LastCommit::in_ledger(folder, store));
+        for note in notes.chain([LastCommit::of(storage)]) {
+            has_gone_back |= note.shows_new_loss(store).with_context(|| storage.cannot_use())?;
+        }
         if has_gone_back && !is_restored {
             tracing::error!("the database has lost commits, and is treated as a restored backup");
         }
@@ -135,8 +145,8 @@ impl Home {
             }
             // After the rooms, since the note says that the loss has been dealt with.
             let mut batch = Batch::default();
+            store.redo_lost_entries(&ledgers, &mut batch)?;
             batch.distrust_restored_keys();
-            batch.give_up_overdue_events(MilliSecondsSinceUnixEpoch::now().get().into());
             store.note_restore(&mut batch);
             store.commit(batch).await.with_context(|| storage.cannot_use())?;
             // Last, so that a crash has it all done again.

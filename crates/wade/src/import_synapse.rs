@@ -12,7 +12,7 @@ use wade_rooms::Rooms;
 use wade_store::Store;
 
 use crate::{
-    data_dir::{DataDir, PEPPER_FILE, SIGNING_KEY_FILE},
+    data_dir::{DataDir, IMPORTING_FILE, PEPPER_FILE, RESTORED_FILE, SIGNING_KEY_FILE},
     secrets::write_pepper,
     settings::Settings,
     storage::Storage,
@@ -86,11 +86,17 @@ impl ImportSynapse {
 }
 
 fn import(synapse: &Synapse, storage: &Storage, ours: &Settings) -> Result<(Store, Arc<Identity>)> {
+    if !storage.has_run()? {
+        storage.folder.create(IMPORTING_FILE, |_| Ok(()))?;
+    }
     let store = storage.open_store_reserving(synapse.last_position()?);
     let store = store.with_context(|| storage.cannot_use())?;
     let identity = Identity::parse(synapse.server_name(), synapse.signing_key());
     let identity = Arc::new(identity.context("Synapse's signing key cannot be read")?);
     if synapse.claim(&store).with_context(|| storage.cannot_use())? {
+        // From here on the database says that it is an import, and no old copy.
+        storage.folder.remove(IMPORTING_FILE)?;
+        storage.folder.remove(RESTORED_FILE)?;
         // The key that `wade init` has made has signed nothing.
         storage.replace_secret(SIGNING_KEY_FILE, synapse.signing_key())?;
         if !synapse.pepper().is_empty() {

@@ -1,13 +1,13 @@
 //! A note outside the database of how far that had come, by which the next start can tell that it has
-//! gone back. If the whole data folder goes back with the database, the note shows nothing.
+//! gone back. The data folder has one, and so has the ledger, in case that whole folder goes back.
 
 use std::{
     fs::{self, File},
     os::unix::fs::{FileExt, OpenOptionsExt},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
-use wade_store::{Moment, Store, StreamPosition};
+use wade_store::{Moment, SqliteFile, Store, StreamPosition};
 
 use crate::{data_dir::LAST_COMMIT_FILE, storage::Storage};
 
@@ -16,6 +16,14 @@ pub(crate) struct LastCommit(PathBuf);
 impl LastCommit {
     pub(crate) fn of(storage: &Storage) -> Self {
         Self(storage.folder.path().join(LAST_COMMIT_FILE))
+    }
+
+    pub(crate) fn in_folder(folder: &Path) -> Self {
+        Self(folder.join(LAST_COMMIT_FILE))
+    }
+
+    pub(crate) fn in_ledger(folder: &Path, store: &Store) -> Self {
+        Self(folder.join(format!("{}.{LAST_COMMIT_FILE}", store.lineage())))
     }
 
     /// Makes the file for the folder's owner if it is missing, or if an earlier build has left it to root.
@@ -31,16 +39,20 @@ impl LastCommit {
 
     /// Whether it shows a loss that no process has dealt with. A standby's note may be from before a restore.
     pub(crate) fn shows_new_loss(&self, store: &Store) -> wade_store::Result<bool> {
-        let read = || {
-            let text = fs::read_to_string(&self.0).ok()?;
-            let (position, run) = text.trim().split_once(' ')?;
-            Some(Moment {
-                position: StreamPosition(position.parse().ok()?),
-                run: run.parse().ok()?,
-            })
-        };
-        let Some(moment) = read() else { return Ok(false) };
-        Ok(!store.has_seen(moment) && !store.has_noted_loss_of(moment)?)
+        self.read().map_or(Ok(false), |moment| store.has_newly_lost(moment))
+    }
+
+    /// For a database on which a server may be running. A note that is just being written can be
+    /// misread, but not twice.
+    pub(crate) fn is_ahead_of(&self, database: &SqliteFile) -> wade_store::Result<bool> {
+        let has_it = || self.read().map_or(Ok(true), |moment| database.has_seen(moment));
+        Ok(!has_it()? && !has_it()?)
+    }
+
+    fn read(&self) -> Option<Moment> {
+        let text = fs::read_to_string(&self.0).ok()?;
+        let (position, run) = text.trim().split_once(' ')?;
+        Some(Moment { position: StreamPosition(position.parse().ok()?), run: run.parse().ok()? })
     }
 
     /// It is not synced, and a failure is no reason to stop: an old note only misses a loss.
@@ -54,15 +66,15 @@ impl LastCommit {
         }
     }
 
-    pub(crate) async fn follow(mut self, store: Store) {
+    pub(crate) async fn follow(mut notes: [Self; 2], store: Store) {
         loop {
             let (head, noted) = (store.changes().head(), store.clone());
             let note = move || {
-                self.note(&noted);
-                self
+                notes.iter().for_each(|it| it.note(&noted));
+                notes
             };
-            let Ok(this) = wade_tasks::blocking(note).await else { return };
-            self = this;
+            let Ok(written) = wade_tasks::blocking(note).await else { return };
+            notes = written;
             store.changes().head_after(head).await;
         }
     }

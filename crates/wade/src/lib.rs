@@ -20,6 +20,7 @@ mod import;
 mod import_synapse;
 mod init;
 mod last_commit;
+mod ledger;
 mod listener;
 mod log;
 mod memory;

@@ -32,6 +32,9 @@ pub(crate) fn migrate(settings: &Settings) -> Result<()> {
     let folder = DataDir::open(&settings.data_dir)?;
     crate::damaged_log::check(&folder)?;
     let cannot_read = || format!("cannot use {}", path.display());
+    let file = SqliteFile::open(&path).with_context(cannot_read)?;
+    crate::damaged_log::check_last_commit(folder.path(), &file).with_context(cannot_read)?;
+    drop(file);
     // Opening the store brings the schema up to date, and closing it empties SQLite's log.
     let owner = Store::open_in(folder.path()).and_then(|store| store.owner());
     let Some(owner) = owner.with_context(cannot_read)? else {

@@ -17,6 +17,7 @@ use crate::{
     home::Home,
     https::Https,
     last_commit::LastCommit,
+    ledger,
     listener::Listener,
     memory,
     metrics::Metrics,
@@ -61,11 +62,17 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
     let some_uploads = home.store.read(move |store| store.some_uploads(after)).await;
     uploads::check(&settings.media, &some_uploads.with_context(|| home.storage.cannot_use())?)?;
 
+    let ledger = ledger::writable(&home.storage.folder);
+    let note_in_ledger = LastCommit::in_ledger(&ledger, &home.store);
+    let kept = home.store.read(|store| store.keep_ledger_in(ledger)).await;
+    kept.with_context(|| home.storage.cannot_use())?;
+
     let (peers_too, clients_too) =
         (settings.client_serves_federation, settings.federation.serve_clients);
     let Assembled { client_api, federation_api, monitor, clock } =
         assemble(settings, &home).await?;
-    wade_tasks::spawn(LastCommit::writable(&home.storage).follow(home.store.clone()));
+    let notes = [LastCommit::writable(&home.storage), note_in_ledger];
+    wade_tasks::spawn(LastCommit::follow(notes, home.store.clone()));
     wade_tasks::spawn_worker("measuring the disk", disk::measure(space, monitor.clone()));
     let both = one_port(client_api.clone(), federation_api.clone());
     let client_api = if peers_too { both.clone() } else { client_api };

@@ -86,6 +86,11 @@ impl Disk {
     }
 
     pub(crate) fn empty(&self, keep: &[&str]) -> io::Result<()> {
+        // It is on the same disk, and would tell the server of the loss.
+        let ledger = self.data_dir.with_added_extension("ledger");
+        if ledger.exists() {
+            fs::remove_dir_all(ledger)?;
+        }
         remove_all_but(&self.undo_dir, &[])?;
         remove_all_but(&self.data_dir, keep)
     }

@@ -10,6 +10,7 @@ pub(crate) mod first_rooms;
 pub(crate) mod history;
 mod interim;
 mod invites;
+mod lost_sends;
 pub(crate) mod members;
 mod memberships;
 pub(crate) mod mutual;

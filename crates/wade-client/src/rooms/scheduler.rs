@@ -24,6 +24,7 @@ use wade_tasks::{Turns, spawn_service};
 
 use super::{
     Notices, StateWait, content_from, find,
+    lost_sends::{self, LostSend},
     send::{send, sent_under},
 };
 use crate::{rate_limit::Limiters, reading::DELAYED_SCOPE, session::Session, suspension};
@@ -227,6 +228,15 @@ impl Scheduler {
         if let Some(id) = self.sent_as(event).await? {
             return Ok(id);
         }
+        match self.lost_send(event).await? {
+            LostSend::None => {}
+            LostSend::Found(id) => return Ok(id),
+            LostSend::Unknown => {
+                let why =
+                    "The server was restored from a backup. This may have been sent and redacted";
+                return Err(MatrixError::new(StatusCode::CONFLICT, ErrorCode::Unknown, why));
+            }
+        }
         self.accounts.require_unlocked(&event.sender).await?;
         if self.accounts.is_suspended(&event.sender).await? {
             return Err(suspension::refusal());
@@ -245,6 +255,20 @@ impl Scheduler {
         sent_under(&room, transaction_of(event)).await
     }
 
+    async fn lost_send(&self, event: &DelayedEvent) -> Result<LostSend> {
+        let Some(room) = self.rooms.get(&event.room_id) else { return Ok(LostSend::None) };
+        // It may take a peer to show that the disk is old.
+        room.caught_up().await;
+        let restored = self.store.read(Store::time_since_restore).await?;
+        let scheduled = Duration::from_millis(now().saturating_sub(event.since));
+        if restored.is_none_or(|ago| ago > scheduled) {
+            return Ok(LostSend::None);
+        }
+        self.state_wait.until_caught_up(&room).await?;
+        let (draft, since) = (draft_of(event)?, event.since);
+        Ok(room.read(move |view| lost_sends::find(view, &draft, since)).await?)
+    }
+
     async fn finalise(&self, event: &DelayedEvent, mut outcome: Value) -> Result<()> {
         let (mut batch, now) = (Batch::default(), now());
         // A copy here would outlast the event's redaction and its expiry.
@@ -252,7 +276,7 @@ impl Scheduler {
             batch.empty_delayed_event(&event.id);
         }
         outcome["finalised_ts"] = now.into();
-        batch.finalise_delayed_event(event, outcome.to_string(), now, FINALISED_EVENTS);
+        batch.finalise_delayed_event(event, &outcome, now, FINALISED_EVENTS);
         Ok(self.store.commit(batch).await.map(drop)?)
     }
 }

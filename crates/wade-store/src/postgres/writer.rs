@@ -37,12 +37,17 @@ const END_OPEN_TRANSACTIONS: &str = "
 
 /// The name of a replica that could take over without the commit. Those that only take a backup, and
 /// logical subscribers, are never promoted. The view is slow, so it is read only if it has a row.
+/// A replica that is not connected is known by its slot.
 const ASYNCHRONOUS_REPLICA: &str = "
     SELECT application_name FROM pg_stat_activity
     WHERE current_setting('synchronous_standby_names') = ''
       AND EXISTS (SELECT FROM pg_stat_get_wal_senders())
       AND pid IN (SELECT pid FROM pg_stat_get_wal_senders())
-      AND datid IS NULL AND application_name !~ 'backup|receivewal|receive_wal' LIMIT 1";
+      AND datid IS NULL AND application_name !~ 'backup|receivewal|receive_wal'
+    UNION ALL SELECT slot_name::text FROM pg_get_replication_slots()
+    WHERE current_setting('synchronous_standby_names') = ''
+      AND slot_type = 'physical' AND NOT active AND restart_lsn IS NOT NULL
+      AND slot_name !~ 'backup|receivewal|receive_wal|barman' LIMIT 1";
 
 pub(super) struct Writer {
     lease: Lease,
@@ -127,7 +132,8 @@ impl Writer {
             self.connection = Some(connection);
             let why = format!(
                 "its replica {replica:?} is asynchronous, and would lose acknowledged events if it \
-                 took over; set `synchronous_standby_names`, as docs/postgresql.md describes"
+                 took over; set `synchronous_standby_names`, or drop its slot if it is gone for good, \
+                 as docs/postgresql.md describes"
             );
             tracing::error!("nothing is written to the database, since {why}");
             return Err(Error::Unavailable(why));

@@ -5,7 +5,7 @@ use std::path::Path;
 use rusqlite::{Connection, OpenFlags};
 
 use super::{owned, seal};
-use crate::{Error, Result, Value};
+use crate::{Error, Moment, Result, Value};
 
 /// It is only read, and a server may be running on it meanwhile.
 pub struct SqliteFile(Connection);
@@ -18,6 +18,18 @@ impl SqliteFile {
     /// The name of the server whose database it is.
     pub fn owner(&self) -> Result<String> {
         Ok(self.0.query_one("SELECT server_name FROM owner", (), |row| row.get(0))?)
+    }
+
+    /// Whether it has the commit of that moment.
+    pub fn has_seen(&self, Moment { position, run }: Moment) -> Result<bool> {
+        let sql = "SELECT ?1 <= (SELECT MAX(position) FROM recent) AND ?2 = COALESCE(
+                       (SELECT run FROM runs WHERE start <= ?1 ORDER BY start DESC LIMIT 1), 0)";
+        Ok(self.0.query_one(sql, [position.0, run].map(u64::cast_signed), |row| row.get(0))?)
+    }
+
+    pub fn has_unfinished_import(&self) -> Result<bool> {
+        Ok(self.0.table_exists(None, "imports")?
+            && self.0.prepare("SELECT 1 FROM imports WHERE is_complete = 0")?.exists(())?)
     }
 
     /// The file and the time of every upload, the newest first.

@@ -139,7 +139,7 @@ impl Settings {
 
     fn read(mut source: Source) -> Result<Self> {
         let server_name: Option<OwnedServerName> = source.take("server_name")?;
-        let data_dir: PathBuf = source.take("data_dir")?.unwrap_or_else(|| "data".into());
+        let data_dir = read_folder(&mut source, "data_dir")?.unwrap_or_else(|| "data".into());
         let log = source.take("log")?.unwrap_or_default();
         let log_format = source.take("log_format")?.unwrap_or_default();
         let client_listen = source.take("client.listen")?;
@@ -159,7 +159,7 @@ impl Settings {
         let acme_contact = source.take("acme.contact")?;
         let lifetime_s: Option<NonZeroU32> = source.take("client.access_token_lifetime_s")?;
         let turn_uris: Vec<String> = source.take("turn.uris")?.unwrap_or_default();
-        let turn_secret: Option<String> = source.take("turn.shared_secret")?;
+        let turn_secret = read_secret(&mut source, "turn.shared_secret")?;
         let livekit_service_url = read_url(&mut source, "element_call.livekit_service_url")?;
         let email = email::take(&mut source)?;
         let previews = Previews::read(&mut source)?;
@@ -203,10 +203,9 @@ impl Settings {
         }) {
             bail!("wrong value for `turn.uris`: `{uri}` does not begin with `turn:` or `turns:`");
         }
-        ensure!(
-            !data_dir.starts_with("~") || source.resolve(data_dir.clone()).exists(),
-            "wrong value for `data_dir`: write the home folder out, in place of `~`"
-        );
+        if let Some(uri) = turn_uris.iter().find(|uri| uri.contains(char::is_whitespace)) {
+            bail!("wrong value for `turn.uris`: `{uri}` has a space in it");
+        }
         let federation = federation
             .context("set both `federation.tls_cert` and `federation.tls_key`, or neither")?;
         if let Some(path) = federation.outgoing.extra_ca.iter().find(|path| !path.is_file()) {
@@ -336,29 +335,49 @@ impl Previews {
 
 impl Registration {
     fn read(source: &mut Source) -> Result<Self> {
-        let mut secret = |name| match source.take::<String>(name)? {
-            Some(secret) if secret.is_empty() => bail!("wrong value for `{name}`: it is empty"),
-            secret => Ok(secret),
-        };
         Ok(Self {
-            token: secret("registration.token")?,
-            shared_secret: secret("registration.shared_secret")?,
+            token: read_secret(source, "registration.token")?,
+            shared_secret: read_secret(source, "registration.shared_secret")?,
             mode: source.take("registration.mode")?.unwrap_or_default(),
         })
     }
 }
 
 fn read_url(source: &mut Source, name: &'static str) -> Result<Option<String>> {
-    let url: Option<String> = source.take(name)?;
+    let Some(url) = source.take::<String>(name)? else { return Ok(None) };
+    let url = url.trim();
     ensure!(
-        url.iter().all(|url| url.starts_with("https://") || url.starts_with("http://")),
+        url.starts_with("https://") || url.starts_with("http://"),
         "wrong value for `{name}`: it must begin with https:// or http://"
     );
-    url.as_deref()
-        .map(Url::parse)
-        .transpose()
-        .with_context(|| format!("wrong value for `{name}`"))?;
-    Ok(url)
+    Url::parse(url).with_context(|| format!("wrong value for `{name}`"))?;
+    // Paths are appended to it as it is written.
+    ensure!(
+        !url.contains(|it: char| it.is_whitespace() || "?#".contains(it)),
+        "wrong value for `{name}`: it must have no space, `?` or `#`"
+    );
+    Ok(Some(url.to_owned()))
+}
+
+/// A folder is made if it is missing, so nothing else would show a slip in its name.
+fn read_folder(source: &mut Source, name: &'static str) -> Result<Option<PathBuf>> {
+    let Some(text) = source.take::<String>(name)? else { return Ok(None) };
+    ensure!(!text.is_empty(), "wrong value for `{name}`: it is empty");
+    if !source.resolve(text.clone().into()).exists() {
+        ensure!(
+            !text.starts_with(['~', '$']),
+            "wrong value for `{name}`: write the folder out, in place of `~` or a variable"
+        );
+        ensure!(text == text.trim(), "wrong value for `{name}`: it begins or ends with a space");
+    }
+    Ok(Some(text.into()))
+}
+
+fn read_secret(source: &mut Source, name: &'static str) -> Result<Option<String>> {
+    match source.take::<String>(name)? {
+        Some(secret) if secret.trim().is_empty() => bail!("wrong value for `{name}`: it is empty"),
+        secret => Ok(secret),
+    }
 }
 
 fn read_appservice(path: &Path) -> Result<wade_appservices::Registration> {
@@ -371,7 +390,7 @@ fn read_media(
     data_dir: &Path,
     rate_limits: RateLimits,
 ) -> Result<wade_media::Settings> {
-    let folder = source.take("media.dir")?.unwrap_or_else(|| data_dir.join("media"));
+    let folder = read_folder(source, "media.dir")?.unwrap_or_else(|| data_dir.join("media"));
     let lost_until = source.take("media.lost_until")?.unwrap_or(0);
     let mut bytes = |name, default_mib: u32| {
         anyhow::Ok(u64::from(source.take(name)?.unwrap_or(default_mib)) << 20)

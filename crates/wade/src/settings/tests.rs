@@ -44,6 +44,12 @@ fn the_environment_overrides_the_file_with_values_of_any_type() {
 }
 
 #[test]
+fn spaces_around_a_url_are_no_part_of_it() {
+    let settings = read("server_name = 'a'\nclient.public_url = 'https://a.test '", &[]).unwrap();
+    assert_eq!(settings.client_public_url.unwrap(), "https://a.test");
+}
+
+#[test]
 fn an_unknown_setting_names_the_nearest_known_one() {
     let cases = [
         ("[presense]\nenabled = true", "`presence.enabled`"),
@@ -67,6 +73,14 @@ fn a_wrong_value_is_named_in_one_line() {
     let cases = [
         ("", "`server_name`"),
         ("server_name = 'a'\ndata_dir = '~/wade'", "`data_dir`"),
+        ("server_name = 'a'\ndata_dir = ''", "`data_dir`"),
+        ("server_name = 'a'\ndata_dir = 'data '", "`data_dir`"),
+        ("server_name = 'a'\nmedia.dir = ''", "`media.dir`"),
+        ("server_name = 'a'\nmedia.dir = '~'", "`media.dir`"),
+        ("server_name = 'a'\nmedia.dir = '$HOME/media'", "`media.dir`"),
+        ("server_name = 'a'\nclient.public_url = 'https://a/#/login'", "`client.public_url`"),
+        ("server_name = 'a'\nturn = { uris = ['turn:t '], shared_secret = 's' }", "`turn.uris`"),
+        ("server_name = 'a'\nturn = { uris = ['turn:t'], shared_secret = '' }", "it is empty"),
         ("server_name = 'a'\nturn = { uris = ['t.test:3478'], shared_secret = 's' }", "`turn:`"),
         ("server_name = 'not a name'", "`server_name`"),
         ("server_name = 'a'\nclient.listen = 8008", "`client.listen`"),

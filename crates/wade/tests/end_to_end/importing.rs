@@ -1,12 +1,13 @@
 //! `wade import`, and `wade import-synapse` where it needs no running Synapse.
 
-use std::{fs, os::unix::fs::symlink, path::Path};
+use std::{fs, os::unix::fs::symlink, path::Path, process::Command};
 
 use rusqlite::Connection;
 use serde_json::{Value, json};
 use wade_lab_room::{Form, Room, RoomSpec};
 
 use crate::{
+    disks::complaint,
     harness::{Server, World, escape, eventually, texts},
     media::download_path,
 };
@@ -59,6 +60,18 @@ async fn after_synapse_with(
     change: &str,
     retention: Value,
 ) -> Server {
+    let (server, mut import) = before_import(world, synapse, change, &retention);
+    let output = import.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    server.started().await
+}
+
+fn before_import(
+    world: &World,
+    synapse: &Path,
+    change: &str,
+    retention: &Value,
+) -> (Server, Command) {
     let (mut server, database) = (Server::new(world), synapse.join("synapse.db"));
     let saved = include_bytes!("../samples/synapse-with-hidden-redactions.sqlite.zst");
     fs::write(&database, zstd::decode_all(&saved[..]).unwrap()).unwrap();
@@ -71,9 +84,28 @@ async fn after_synapse_with(
     });
     fs::write(synapse.join("homeserver.yaml"), settings.to_string()).unwrap();
     let mut import = server.set("server_name", NAME).command("import-synapse");
-    let output = import.arg(synapse.join("homeserver.yaml")).output().unwrap();
-    assert!(output.status.success(), "{output:?}");
-    server.started().await
+    import.arg(synapse.join("homeserver.yaml"));
+    (server, import)
+}
+
+#[tokio::test]
+async fn no_other_command_spoils_an_import_that_ended_before_its_first_commit() {
+    let (world, synapse) = (World::on_sqlite(), tempfile::tempdir().unwrap());
+    let (server, mut import) = before_import(&world, synapse.path(), "", &json!({}));
+    let obstacle = server.data_dir().join("wade.sqlite-wal");
+    fs::create_dir_all(&obstacle).unwrap();
+    complaint(&mut import);
+    assert!(server.data_dir().join("wade.sqlite").exists());
+    fs::remove_dir(obstacle).unwrap();
+
+    for command in ["rotate-key", "sign-anyway", "restored", "serve"] {
+        let complaint = complaint(&mut server.command(command));
+        assert!(complaint.contains("run `wade import-synapse` again"), "{complaint}");
+    }
+    assert!(import.output().unwrap().status.success());
+    assert!(!server.data_dir().join("restored").exists());
+    let server = server.started().await;
+    server.client().with_token(ADAS_TOKEN).get("/account/whoami").await.ok();
 }
 
 /// Synapse serves both events without their content. One is a message whose sender redacted it while

@@ -9,7 +9,7 @@ use std::{
 use serde_json::json;
 
 use super::complaint;
-use crate::harness::{Server, World, eventually};
+use crate::harness::{Server, World};
 
 #[tokio::test]
 async fn a_backup_taken_while_users_speak_is_the_server_at_one_moment() {
@@ -57,13 +57,13 @@ async fn a_backup_taken_while_users_speak_is_the_server_at_one_moment() {
     ada.sync(Some(&token)).await;
 }
 
-fn back_up(world: &World, server: &Server) -> PathBuf {
-    let folder = world.folder("backup");
+pub(super) fn back_up(world: &World, server: &Server) -> PathBuf {
+    let folder = world.folder(&format!("backup-{}", ruma::TransactionId::new()));
     assert!(server.command("backup").arg(&folder).output().unwrap().status.success());
     folder
 }
 
-fn restore(server: &mut Server, backup: &Path) {
+pub(super) fn restore(server: &mut Server, backup: &Path) {
     server.kill();
     fs::remove_dir_all(server.data_dir()).unwrap();
     assert!(server.command("restore").arg(backup).output().unwrap().status.success());
@@ -88,31 +88,24 @@ async fn no_server_starts_on_a_restore_that_failed_until_that_is_made_again() {
 }
 
 #[tokio::test]
-async fn a_restore_keeps_the_delayed_events_that_are_not_due_and_repeats_none_that_was() {
-    const DELAYED: &str = "/_matrix/client/unstable/org.matrix.msc4140/delayed_events";
+async fn a_restore_that_failed_after_copying_the_database_can_be_made_again() {
     let world = World::on_sqlite();
     let mut server = world.wade().await;
-    let ada = server.user("ada").await;
-    let room = ada.create_public_room().await;
-    let schedule = async |delay: u32| {
-        let path =
-            format!("/rooms/{room}/send/m.room.message/{delay}?org.matrix.msc4140.delay={delay}");
-        let id = ada.put(&path, json!({ "body": delay.to_string() })).await.text("delay_id");
-        format!("{DELAYED}/{id}")
-    };
-    let (late, soon) = (schedule(3_600_000).await, schedule(3000).await);
+    let other = back_up(&world, &server);
+    let (ada, backup) = (server.user("ada").await, back_up(&world, &server));
     server.kill();
-    let backup = back_up(&world, &server);
-    server.set("federation.restored_wait_s", 0).start().await;
-    eventually("the first is sent", async || ada.history(&room).await.pop()).await;
+    fs::remove_dir_all(server.data_dir()).unwrap();
+    let key = server.data_dir().join("signing.key");
+    fs::create_dir_all(&key).unwrap();
+    complaint(server.command("restore").arg(&backup));
+    assert!(server.data_dir().join("wade.sqlite").exists());
+    fs::remove_dir(&key).unwrap();
+    fs::copy(backup.join("signing.key"), key).unwrap();
 
-    restore(&mut server, &backup);
+    assert!(complaint(server.command("restore").arg(&other)).contains("not overwritten"));
+    assert!(server.command("restore").arg(&backup).output().unwrap().status.success());
     server.start().await;
-    let given_up = ada.get(&soon).await.ok();
-    assert_eq!(given_up["finalised"]["error"]["errcode"], "M_UNKNOWN");
-    assert_eq!(given_up["content"]["body"], "3000");
-    ada.post(&late, json!({ "action": "send" })).await.ok();
-    assert_eq!(ada.history(&room).await, ["3600000"]);
+    ada.get("/account/whoami").await.ok();
 }
 
 #[tokio::test]
@@ -133,11 +126,13 @@ async fn a_command_after_a_restore_does_not_begin_the_wait_for_peers() {
 
 #[tokio::test]
 #[should_panic(expected = "known issue: a restore revives a session")]
-async fn a_session_that_was_logged_out_stays_so_after_a_restore() {
+async fn a_session_that_was_logged_out_stays_so_though_the_ledger_is_lost_too() {
     let world = World::on_sqlite();
     let mut server = world.wade().await;
     let (ada, backup) = (server.user("ada").await, back_up(&world, &server));
     ada.post("/logout", json!({})).await.ok();
+    server.kill();
+    server.lose_ledger();
     restore(&mut server, &backup);
     server.start().await;
     let answer = ada.get("/account/whoami").await;

@@ -192,5 +192,9 @@ async fn a_damaged_commit_in_the_middle_of_the_log_is_not_dropped_in_silence() {
 async fn a_damaged_commit_at_the_end_of_the_log_is_not_dropped_in_silence() {
     let world = World::on_sqlite();
     let (server, ada) = with_a_damaged_log(&world, ["Earlier", "Pay 100"]).await;
+    assert!(complaint(server.command("backup").arg(world.folder("next"))).contains("lost commits"));
+    let url = format!("postgres:///wade?user=wade&host={}", world.folder("socket").display());
+    let migrate = complaint(server.command("migrate").env("WADE_STORAGE__URL", url));
+    assert!(migrate.contains("lost commits"), "{migrate}");
     starts_only_once_the_operator_agrees(server, &ada, "lost commits").await;
 }

@@ -3,9 +3,11 @@
 mod backups;
 mod behind;
 mod damaged;
+mod delayed;
 mod empty;
 mod full;
 mod keys;
+mod ledger;
 mod old;
 mod order;
 mod power;
@@ -34,6 +36,13 @@ pub(crate) async fn copy_disk(world: &World, server: &mut Server) -> PathBuf {
 }
 
 pub(crate) async fn go_back_to(copy: &Path, server: &mut Server) {
+    server.kill();
+    server.lose_ledger();
+    put_data_back(copy, server).await;
+}
+
+/// The ledger stays.
+async fn put_data_back(copy: &Path, server: &mut Server) {
     server.kill();
     fs::remove_dir_all(server.data_dir()).unwrap();
     fs::create_dir(server.data_dir()).unwrap();

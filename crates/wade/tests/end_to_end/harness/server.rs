@@ -79,7 +79,12 @@ impl Server {
     /// Destroys all that it keeps, on either store.
     pub(crate) fn lose_everything(&mut self) {
         fs::remove_dir_all(self.data_dir()).unwrap();
+        self.lose_ledger();
         self.use_new_schema();
+    }
+
+    pub(crate) fn lose_ledger(&self) {
+        fs::remove_dir_all(self.folder.join("data.ledger")).ok();
     }
 
     pub(crate) fn lose_signing_key(&self) {

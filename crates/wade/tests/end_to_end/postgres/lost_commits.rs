@@ -113,12 +113,13 @@ async fn no_key_is_given_twice_though_every_process_ended_before_the_loss() {
 }
 
 #[tokio::test]
-async fn lost_commits_pass_for_a_restart_if_no_process_and_no_folder_knows_of_them() {
+#[should_panic(expected = "known issue: lost commits pass for a restart")]
+async fn no_key_is_given_twice_though_no_process_and_no_folder_knows_of_the_loss() {
     let mut scene = Scene::new().await;
     scene.active.stop().await;
     scene.lose_commits();
     let again = scene.claim(&scene.active.second_process().started().await).await;
-    assert!(!again.is_null(), "the one-time key is given out again");
+    assert!(again.is_null(), "known issue: lost commits pass for a restart");
 }
 
 #[tokio::test]

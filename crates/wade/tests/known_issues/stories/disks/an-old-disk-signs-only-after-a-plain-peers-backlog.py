@@ -32,6 +32,7 @@ async def story(world):
         room.say(hub, "Meanwhile")
     home.kill()
     shutil.rmtree(home.data)
+    home.lose_ledger()
     shutil.move(world.folder / "old", home.data)
     serve_events_slowly(hub)
     await home.start()

@@ -44,6 +44,7 @@ async def story(world):
     home.kill()
     need(await is_listed(), "Bob's server keeps no copy")
     shutil.rmtree(home.data)
+    home.lose_ledger()
     shutil.copytree(world.folder / "old", home.data)
     await home.start()
 

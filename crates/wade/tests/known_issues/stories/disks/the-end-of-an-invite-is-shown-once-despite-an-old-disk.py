@@ -32,6 +32,7 @@ async def story(world):
     need(await until(is_told_of_the_end, 30), "the invite did not end")
     home.kill()
     shutil.rmtree(home.data)
+    home.lose_ledger()
     shutil.move(world.folder / "old", home.data)
     await home.start()
     await is_told_of_the_end()

@@ -101,6 +101,7 @@ async def empty_the_disk(server):
     server.kill()
     key = (server.data / "signing.key").read_bytes()
     shutil.rmtree(server.data)
+    server.lose_ledger()
     server.data.mkdir(0o700)
     (server.data / "signing.key").touch(0o600)
     (server.data / "signing.key").write_bytes(key)

@@ -29,7 +29,10 @@ async def story(world):
         replica.data.mkdir(0o700)
         shutil.chown(replica.data, primary.data.stat().st_uid)
         need(primary.run("pg_basebackup", *primary.address, "-U", "wade", "-D", replica.data, "--write-recovery-conf",
-                         "--checkpoint=fast", "--no-sync"), "no base backup")
+                         "--checkpoint=fast", "--no-sync", "--create-slot", "--slot=replica"), "no base backup")
+        if not CONTROL:
+            sent = await alice.call(*alice.message(room, "none"))
+            expect(sent.status == 503, f"while the replica is not connected a send gets {sent.status}")
         await replica.start()
         try:
             need(await until(lambda: holds("state = 'streaming'"), 30), "the replica did not connect")

@@ -1,6 +1,6 @@
-"""A server that no peer answers goes on serving its users from what its disk has.
+"""The server starts on an old copy of its data folder while its only peer is paused.
 
-The server starts on an old copy of its disk while its only peer is paused. That looks just like a restart.
+Only its ledger tells that from a restart. Reading goes on, and sending waits for the peer.
 """
 
 import shutil
@@ -12,7 +12,8 @@ from world import need, succeeded, until
 
 
 async def story(world):
-    home, away = await world.server("wade.home.test"), await world.server("wade.away.test")
+    home = await world.server("wade.home.test", top="rooms.partial_state_wait_s = 2")
+    away = await world.server("wade.away.test")
     alice, bob = await home.user("alice"), await away.user("bob")
     room = await alice.create_room("public_chat", topic="Old")
     succeeded(await bob.try_join(room, home.name), "Bob's join")
@@ -30,7 +31,17 @@ async def story(world):
     await home.start()
 
     answer = await alice.call("GET", path)
-    expect(answer.body.get("topic") == "Old", "the server did not answer from its disk")
+    expect(answer.status == 200, "the server did not answer from its disk")
+    sent = await alice.call(*alice.message(room, "Too soon"))
+    expect(sent.status == 503, "the server signed on the old state")
+
+    away.process.send_signal(signal.SIGCONT)
+
+    async def has_sent():
+        return (await alice.call(*alice.message(room, "Later"))).status == 200
+
+    expect(await until(has_sent, 60), "the server never signed again")
+    expect((await alice.must("GET", path))["topic"] == "New", "the server signed before it had the new topic")
 
 
 run(story)

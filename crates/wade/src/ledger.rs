@@ -1,0 +1,36 @@
+//! The folder that shows what the database has lost, even if the whole data folder has gone back with it.
+//!
+//! It lies beside the data folder. Only a running server writes there, so it is that user's.
+
+use std::{
+    fs::DirBuilder,
+    os::unix::fs::DirBuilderExt,
+    path::{self, PathBuf},
+};
+
+use rustix::fs::{Access, access};
+
+use crate::data_dir::DataDir;
+
+const NAME: &str = "ledger";
+
+/// The second is for a server that cannot write beside its data folder.
+pub(crate) fn places(data: &DataDir) -> [PathBuf; 2] {
+    let data = path::absolute(data.path()).unwrap_or_else(|_| data.path().to_owned());
+    [data.with_added_extension(NAME), data.join(NAME)]
+}
+
+/// The first of the [`places`] that can be written to.
+pub(crate) fn writable(data: &DataDir) -> PathBuf {
+    let can_write = |folder: &PathBuf| {
+        DirBuilder::new().mode(0o700).create(folder).ok();
+        folder.is_dir() && access(folder, Access::WRITE_OK).is_ok()
+    };
+    let [beside, inside] = places(data);
+    if can_write(&beside) {
+        return beside;
+    }
+    tracing::info!("cannot write to {}, so the ledger is in the data folder", beside.display());
+    can_write(&inside);
+    inside
+}

@@ -1,0 +1,121 @@
+//! The data folder goes back or is lost, and the ledger beside it stays.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use super::{
+    backups::{back_up, restore},
+    copy_disk, put_data_back,
+};
+use crate::harness::{Answer, PASSWORD, Server, User, World};
+
+fn proof(name: &str, password: &str) -> Value {
+    let identifier = json!({ "type": "m.id.user", "user": name });
+    json!({ "type": "m.login.password", "identifier": identifier, "password": password })
+}
+
+async fn log_in(server: &Server, name: &str, password: &str) -> Answer {
+    server.client().post("/login", proof(name, password)).await
+}
+
+async fn change_password(user: &User, old: &str, new: &str) {
+    let change = json!({ "new_password": new, "auth": proof(&user.id, old) });
+    user.post("/account/password", change).await.ok();
+}
+
+#[tokio::test]
+async fn an_old_data_folder_revives_no_session_password_or_account() {
+    let world = World::new();
+    let mut server = world.wade().await;
+    let (ada, bob, cy) = tokio::join!(server.user("ada"), server.user("bob"), server.user("cy"));
+    let thief = ada.on_another_device().await;
+    let copy = copy_disk(&world, &mut server).await;
+    change_password(&ada, PASSWORD, "a second password").await;
+    bob.post("/account/deactivate", json!({ "auth": proof("bob", PASSWORD) })).await.ok();
+    let mut again = proof("cy", PASSWORD);
+    again["device_id"] = json!(cy.device_id);
+    server.client().post("/login", again).await.ok();
+
+    put_data_back(&copy, &mut server).await;
+    for (user, is_soft) in [(&thief, false), (&bob, false), (&cy, true)] {
+        let refusal = user.get("/account/whoami").await.refused(401, "M_UNKNOWN_TOKEN");
+        assert_eq!(refusal["soft_logout"], is_soft);
+    }
+    ada.get("/account/whoami").await.ok();
+    assert_eq!(log_in(&server, "ada", PASSWORD).await.status, 403);
+    assert_eq!(log_in(&server, "bob", PASSWORD).await.status, 403);
+    log_in(&server, "ada", "a second password").await.ok();
+}
+
+#[tokio::test]
+async fn the_latest_password_holds_whichever_backup_is_restored() {
+    let world = World::on_sqlite();
+    let mut server = world.wade().await;
+    let (ada, first) = (server.user("ada").await, back_up(&world, &server));
+    change_password(&ada, PASSWORD, "a second password").await;
+    restore(&mut server, &first);
+    server.start().await;
+    change_password(&ada, "a second password", "a third password").await;
+
+    for backup in [back_up(&world, &server), first] {
+        restore(&mut server, &backup);
+        server.start().await;
+        log_in(&server, "ada", "a third password").await.ok();
+    }
+}
+
+async fn empty_the_data_folder(server: &mut Server) {
+    server.kill();
+    let key = fs::read(server.data_dir().join("signing.key")).unwrap();
+    fs::remove_dir_all(server.data_dir()).unwrap();
+    fs::create_dir(server.data_dir()).unwrap();
+    fs::write(server.data_dir().join("signing.key"), key).unwrap();
+    server.start().await;
+}
+
+#[tokio::test]
+async fn nobody_takes_the_name_of_an_account_that_was_lost_with_the_data_folder() {
+    let mut server = World::on_sqlite().wade().await;
+    // Her account is older than the ledger, as after an upgrade.
+    server.user("ada").await;
+    server.kill();
+    server.lose_ledger();
+    server.start().await;
+    server.user("bob").await;
+
+    empty_the_data_folder(&mut server).await;
+    for name in ["ada", "bob"] {
+        User::try_to_register(&server.client(), name).await.refused(400, "M_USER_IN_USE");
+    }
+    server.user("cy").await;
+    server.returning_user("bob").await;
+}
+
+#[tokio::test]
+async fn a_new_server_in_the_place_of_another_inherits_nothing_from_its_ledger() {
+    let mut server = World::on_sqlite().wade().await;
+    server.user("ada").await;
+    server.kill();
+    fs::remove_dir_all(server.data_dir()).unwrap();
+    server.start().await;
+    server.user("ada").await;
+    assert!(!server.log().contains("lost commits"));
+}
+
+#[tokio::test]
+async fn the_ledger_is_in_the_data_folder_if_it_cannot_be_beside_it() {
+    let world = World::on_sqlite();
+    let mut server = Server::new(&world);
+    fs::write(server.data_dir().with_extension("ledger"), "").unwrap();
+    server.start().await;
+    let (ada, backup) = (server.user("ada").await, back_up(&world, &server));
+    ada.post("/logout", json!({})).await.ok();
+    server.kill();
+    for file in ["wade.sqlite", "wade.sqlite-wal"] {
+        fs::remove_file(server.data_dir().join(file)).unwrap();
+    }
+    assert!(server.command("restore").arg(backup).output().unwrap().status.success());
+    server.start().await;
+    ada.get("/account/whoami").await.refused(401, "M_UNKNOWN_TOKEN");
+}
