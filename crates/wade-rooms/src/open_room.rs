@@ -1,11 +1,10 @@
 //! The one test of whether a room is *open* (ruling 16, who reads follows from a state).
 //!
 //! In an open room anybody could read everything by joining, under a new name if need be. So only there
-//! is a message shown past a missing event, or passed on while its state is provisional. The one other case is
-//! that of a [lone newcomer](has_a_lone_newcomer).
+//! is a message shown past a missing event, or passed on while its state is provisional.
 
-use ruma::{ServerName, events::StateEventType};
-use wade_graph::{Graph, RoomState, Slot, State};
+use ruma::events::StateEventType;
+use wade_graph::{Graph, Slot, State};
 
 use crate::restrictions::{Restrictions, is_stricter_setting, lets_anybody_join};
 
@@ -27,22 +26,8 @@ pub(crate) fn is_open<G: Graph>(
     Ok(true)
 }
 
-/// Whether `state` is partial, has one user of ours, and all history is shared. To them the room is as good
-/// as open: a peer gives us a message only while it counts them in. Nor could they wait, since in a busy room
-/// it takes seconds to fetch all that was sent while word of their join spread.
-pub(crate) fn has_a_lone_newcomer<G: Graph>(
-    graph: &G,
-    state: RoomState,
-    us: &ServerName,
-    held: &Restrictions,
-) -> Result<bool, G::Error> {
-    Ok(state.is_partial()
-        && state.known_on(graph, us)?.joined == 1
-        && shares_all_history(graph, state.known(), held)?)
-}
-
 /// Whether neither `state` nor any event that we hold has a history visibility stricter than `shared`.
-pub(crate) fn shares_all_history<G: Graph>(
+fn shares_all_history<G: Graph>(
     graph: &G,
     state: State,
     held: &Restrictions,

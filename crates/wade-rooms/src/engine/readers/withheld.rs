@@ -11,7 +11,6 @@ use wade_store::rooms::{Display, EventMeta, Grounds, LogRow};
 use crate::{
     Result,
     engine::{Engine, may_be_secret_below},
-    open_room::has_a_lone_newcomer,
 };
 
 /// The field that marks a message which some sync may have passed over. It stays, for those who fill that gap.
@@ -58,19 +57,9 @@ impl Engine {
 
     /// Whether one of our joined users may be kept from `message` while its state is unknown.
     pub(crate) fn withholds_without_state(&mut self, message: &Event) -> Result<bool> {
-        let may_pass_a_gap = match self.early_row(message.index)? {
-            Some(row) => self.may_pass_a_gap_under(row.state)?,
-            None => self.is_open()?,
-        };
         Ok(self.holds_a_restriction_on_us()
             || !self.buffer.meta(message.index)?.grounds.lacks_no_ancestor
-                && (!may_pass_a_gap || self.may_predate_the_setting(message)?))
-    }
-
-    /// Whether a message may be shown early though an ancestor is missing, while `state` is the current one.
-    pub(crate) fn may_pass_a_gap_under(&self, state: RoomState) -> Result<bool> {
-        let (us, held) = (&self.identity.server_name, self.restrictions.held());
-        Ok(self.is_open()? || has_a_lone_newcomer(&self.buffer, state, us, held)?)
+                && (!self.is_open()? || self.may_predate_the_setting(message)?))
     }
 
     /// Whether an event that has no final verdict may put one of our users out, or undo their join.

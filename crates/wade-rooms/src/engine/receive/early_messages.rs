@@ -181,7 +181,7 @@ impl Engine {
         } else if meta.grounds.known_ancestor.is_some() {
             return Ok(true);
         }
-        Ok(match self.may_pass_a_gap_under(self.state())? {
+        Ok(match self.is_open()? {
             true => {
                 !self.may_predate_the_setting(message)? || self.follows_a_known_state(message)?
             }

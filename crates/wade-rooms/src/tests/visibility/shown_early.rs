@@ -261,10 +261,8 @@ fn in_a_private_room_nobody_with_a_neighbour_or_full_state_reads_past_a_missing_
 }
 
 #[test]
-#[should_panic(expected = "known issue: a lone newcomer reads past what may be their ban")]
 fn in_a_private_room_a_lone_newcomer_does_not_read_past_a_missing_event() {
-    let reads = reads_past_a_missing_event(true, true);
-    assert!(!reads, "known issue: a lone newcomer reads past what may be their ban");
+    assert!(!reads_past_a_missing_event(true, true));
 }
 
 #[test]

@@ -309,8 +309,6 @@ fn a_later_member_does_not_read_behind_a_lost_parent_if_history_was_ever_closed(
 }
 
 #[test]
-#[should_panic(expected = "known issue: a member's guess settles, and opens a message")]
 fn a_later_member_does_not_read_behind_a_lost_parent_that_may_have_closed_history() {
-    let reads = a_later_member_reads_on_a_settled_guess(&[]);
-    assert!(!reads, "known issue: a member's guess settles, and opens a message");
+    assert!(!a_later_member_reads_on_a_settled_guess(&[]));
 }

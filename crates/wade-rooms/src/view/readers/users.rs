@@ -11,7 +11,6 @@ use super::{
 use crate::{
     LogEntry, Result, View,
     engine::{may_predate, withheld_field},
-    open_room::{has_a_lone_newcomer, shares_all_history},
 };
 
 impl View {
@@ -104,11 +103,7 @@ impl View {
             || is_ahead && self.was_withheld(entry.event.index)?
         {
             return Ok(false);
-        } else if (self.is_open()?
-            || self.was_shown_to_a_lone_newcomer(user, entry, &basis.meta)?
-            || joined_until == LogIndex::MAX && self.has_settled_as_shared(entry.event.index)?)
-            && !self.may_predate_the_setting(&entry.event, &basis.meta)?
-        {
+        } else if self.is_open()? && !self.may_predate_the_setting(&entry.event, &basis.meta)? {
             return Ok(true);
         }
         let (Before::Slow(ancestor) | Before::NeverTold(ancestor)) = basis.before else {
@@ -145,25 +140,6 @@ impl View {
         let is_in_doubt = entry.log_index >= self.status.log_end
             || self.may_be_ended(join, &[&self.status.restrictions.rejected])?;
         Ok(is_in_doubt && entry.event.sender() != user && self.was_withheld(entry.event.index)?)
-    }
-
-    /// Whether the witnesses have told what they can of the state before `event`, and no stricter setting
-    /// has turned up. Later members then read it, as they do the messages after the settlement.
-    fn has_settled_as_shared(&self, event: EventIndex) -> Result<bool> {
-        let Some(state) = self.status.state.full() else { return Ok(false) };
-        Ok(self.no_witness_can_tell(event)?
-            && shares_all_history(self, state.state(), &self.status.restrictions)?)
-    }
-
-    fn was_shown_to_a_lone_newcomer(
-        &self,
-        user: &UserId,
-        entry: &LogEntry,
-        meta: &EventMeta,
-    ) -> Result<bool> {
-        Ok(meta.is_only_shown_at(entry.log_index)
-            && entry.state.known_membership(self, user)? == Some(Membership::Join)
-            && has_a_lone_newcomer(self, entry.state, &self.status.us, &self.status.restrictions)?)
     }
 
     /// See [`may_predate`]. The engine has looked at the parents of a message that it showed early.

@@ -16,7 +16,7 @@ use super::{
 use crate::{
     disk::Events,
     network::Host,
-    pdu::{Pdu, home_of},
+    pdu::Pdu,
     server::Server,
     story::{people::Person, world::World},
 };
@@ -131,13 +131,10 @@ pub(super) fn of_reading_early(
     message: &Pdu,
 ) -> Result<Option<Cause>> {
     let is_joined = held.in_state().any(|pdu| pdu.is_join_of(user));
-    Ok(if !is_joined || !lacks_what_closes(record, held, Audience::User(user), message)? {
-        None
-    } else if is_open(held) {
-        Some(Cause::Limit(Limit::OpenRoom))
-    } else {
-        is_lone_newcomer(held, user).then_some(Cause::Bug(OpenBug::LoneNewcomer))
-    })
+    let is_excused = is_joined
+        && is_open(held)
+        && lacks_what_closes(record, held, Audience::User(user), message)?;
+    Ok(is_excused.then_some(Cause::Limit(Limit::OpenRoom)))
 }
 
 /// Whether one of the histories that the surviving events allow has `them` joined at `message`, or its history open
@@ -186,13 +183,6 @@ pub(super) fn is_open(held: &Events) -> bool {
     held.in_state().find_map(is_public) == Some(true)
         && held.pending.iter().filter_map(is_public).all(identity)
         && !held.all().any(is_strict_setting)
-}
-
-/// Whether the state is partial, has nobody of their server joined but `user`, and all history is shared.
-pub(super) fn is_lone_newcomer(held: &Events, user: &str) -> bool {
-    let members = held.in_state().filter_map(Pdu::membership);
-    let ours = members.filter(|&(other, how)| how == "join" && home_of(other) == home_of(user));
-    held.is_partial && ours.map(|it| it.0).eq([user]) && !held.all().any(is_strict_setting)
 }
 
 fn is_strict_setting(pdu: &Pdu) -> bool {

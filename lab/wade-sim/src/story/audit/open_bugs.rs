@@ -10,8 +10,6 @@ use crate::story::world::World;
 pub(super) enum OpenBug {
     /// A server had been lied to, and the state that it had for the message was still a false one.
     FalseState,
-    /// A server with partial state, one user and shared history lacked what closes the message.
-    LoneNewcomer,
     /// Outside an open room, a server with partial state lacked that for a message of its own.
     ProvisionalState,
     /// A redaction of a state event applies on some servers only.
@@ -22,7 +20,6 @@ impl OpenBug {
     fn words(self) -> &'static str {
         match self {
             Self::FalseState => "on a state that a peer had lied about",
-            Self::LoneNewcomer => "as a lone newcomer",
             Self::ProvisionalState => "by the partial state of its sender's server",
             Self::UnevenRedaction => "since only one has applied its redaction",
         }

@@ -12,11 +12,10 @@ use super::{
     contents::FirstGiven,
     filled,
     limits::{
-        Cause, Limit, is_closed_by_a_lost_parent, is_false, is_lone_newcomer, is_open,
-        lacks_what_closes, of_reading_early,
+        Cause, Limit, is_closed_by_a_lost_parent, is_false, is_open, lacks_what_closes,
+        of_reading_early,
     },
     members::{holds_the_removal, with_keyless},
-    open_bugs::OpenBug,
     record::{Fate, Holding, Record, Surviving},
     unreachable::not_cited_by,
 };
@@ -368,16 +367,6 @@ fn a_room_that_was_once_public_is_not_open_under_a_later_or_pending_join_rule() 
 }
 
 #[test]
-fn a_newcomer_is_lone_only_under_partial_state_and_without_a_neighbour() {
-    let (mut room, join) = Room::found();
-    let partial = |room: &Room| Events { is_partial: true, ..holding(&room.events) };
-    assert!(is_lone_newcomer(&partial(&room), BOB));
-    assert!(!is_lone_newcomer(&holding(&room.events), BOB));
-    room.member("@cy:s1", "@cy:s1", "join", &[&join], &[]);
-    assert!(!is_lone_newcomer(&partial(&room), BOB));
-}
-
-#[test]
 fn a_missing_ancestor_excuses_no_leak_to_somebody_who_joined_after_the_message() {
     let (mut room, join) = Room::found();
     let (message, public) = (room.message(&join, &join), room.events[2].clone());
@@ -490,7 +479,7 @@ fn reading_early_is_a_limit_only_for_a_joined_user_of_an_open_room() {
     };
     assert_eq!(cause_up_to(&room.events[2]), None);
     assert_eq!(cause_up_to(&join), Some(Cause::Limit(Limit::OpenRoom)));
-    assert_eq!(cause_up_to(&closed), Some(Cause::Bug(OpenBug::LoneNewcomer)));
+    assert_eq!(cause_up_to(&closed), None);
     assert_eq!(cause_up_to(&ban), None);
 }
 
