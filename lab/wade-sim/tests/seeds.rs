@@ -10,11 +10,6 @@ const KNOWN_FAILURES: &[KnownFailure] = &[
         issue: "A redaction of a state event can apply on some servers only",
     },
     KnownFailure {
-        seed: 134,
-        words: r#"converge: @ada:s1 and the oracle differ: ("m.room.member", "@ada:s2") is $TW83M5Iq7S (ban of @ada:s2 by @mallory:s4) and $79rYRVLbLP (join of @ada:s2 by @ada:s2)"#,
-        issue: "States behind invented or lost parents",
-    },
-    KnownFailure {
         seed: 299,
         words: "privacy: s1 was given the content of $J1oe49FFw4 (m.room.message by @ada:s4), where history was shared, at 69.291s, on a state that a peer had lied about",
         issue: "A false state decides who reads",

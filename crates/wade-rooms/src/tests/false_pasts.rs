@@ -307,3 +307,33 @@ fn a_witness_cannot_add_a_join_under_older_rules_to_the_state_at_our_join() {
         "known issue: a witness adds an event with old auth events"
     );
 }
+
+#[test]
+fn what_the_history_rejects_leaves_a_state_that_was_told_behind_an_invented_parent() {
+    let mut model = room();
+    let as_moderator = Vec::from_iter(model.current().into_values());
+    model.add(member(MALLORY, MALLORY, "leave"));
+    model.add(member(SPAMMER, SPAMMER, "join"));
+    let honest = [model.add(member(BO, BO, "join"))];
+    let ban = model.add_after(member(MALLORY, BO, "ban"), &honest, &as_moderator);
+    assert!(!model[&ban].accepted);
+    let withheld = model.add_after(message(SPAMMER, "Withheld"), &honest, &[]);
+    let bait = model.add_after(message(SPAMMER, "Hello"), &[withheld.clone(), ban.clone()], &[]);
+    let mut lie = model[&bait].before.clone();
+    lie.extend(model.oracle.state_of([ban]));
+    let mut server = ada_joins(&mut model);
+    server.fetch_all(&model);
+    server.supply_state_as(&model, &bait, &lie);
+    let state = |server: &Server| server.whole(&model, server.engine.status().state.known());
+    assert!(state(&server) != model.current());
+    server.store_outliers(&model, model.order.iter().filter(|id| **id != withheld).cloned());
+
+    server.engine.derive_supplied_states().unwrap();
+    server.run();
+    assert!(state(&server) == model.current(), "the forged ban stays");
+
+    server.restart();
+    let word = |id: &_| if id == bait { &lie } else { &model[id].before }.clone();
+    server.compare(&model, Trust::Vouched, word);
+    assert!(state(&server) == model.current(), "the liar has added it again");
+}

@@ -182,7 +182,7 @@ impl Engine {
     }
 
     /// Whether the rules allow `event` both by its auth events and by `state`.
-    fn passes_at(&mut self, event: &Event, state: State) -> Result<bool> {
+    pub(crate) fn passes_at(&mut self, event: &Event, state: State) -> Result<bool> {
         let cited = AuthEvents::load(&self.buffer, &event.auth)?;
         let mut passes_cited = !self.buffer.meta(event.index)?.fails_auth_events;
         if !passes_cited && !event.auth.is_empty() && !self.forgeries.contains(&event.index) {

@@ -79,7 +79,7 @@ impl Engine {
     }
 
     /// `state` less the `tainted` events, and less every event that has one in its auth chain.
-    pub(super) fn without(
+    pub(crate) fn without(
         &mut self,
         mut tainted: BTreeSet<EventIndex>,
         state: State,

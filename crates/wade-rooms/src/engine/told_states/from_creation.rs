@@ -7,11 +7,14 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use ruma::OwnedEventId;
-use wade_graph::{Event, EventIndex, Graph};
+use wade_graph::{Edits, Event, EventIndex, Graph, Prefix};
 
 use crate::{
-    Result,
-    engine::{Engine, backfill::states::MOST_DERIVED},
+    Arrival, NeededAs, Result,
+    engine::{
+        Engine,
+        backfill::{authorize::BackfillAuth, states::MOST_DERIVED},
+    },
 };
 
 /// A member can make any number of events that await a state, and must not crowd out the history.
@@ -57,7 +60,7 @@ impl Engine {
                 self.supply_state(stored.id(), derived, &us)?;
             }
         }
-        let mut corrected = 0;
+        let mut corrected = self.take_out_rejected(&auth, &past)?;
         for event in self.supplied.at().clone() {
             let supplied = self.buffer.meta(event)?.supplied_state;
             let Some((supplied, derived)) = supplied.zip(auth.state_before(event)) else {
@@ -72,6 +75,48 @@ impl Engine {
             self.replace_estimates_of(&past)?;
         }
         Ok(corrected)
+    }
+
+    /// Behind a lost parent the history gives no state. But the one that was supplied there must not rest on an
+    /// event of the `past` that its own state forbids. Says how many did.
+    fn take_out_rejected(&mut self, auth: &BackfillAuth, past: &[Arc<Event>]) -> Result<usize> {
+        let (us, mut corrected) = (self.identity.server_name.clone(), BTreeSet::new());
+        let mut underived = self.supplied.at().clone();
+        underived.retain(|&at| auth.state_before(at).is_none());
+        for event in past {
+            let Some((entry, before)) = event.entry().zip(auth.state_before(event.index)) else {
+                continue;
+            };
+            if underived.is_empty() || self.passes_at(event, before)? {
+                continue;
+            }
+            let mut was_relied_on = false;
+            for &at in &underived {
+                let Some(told) = self.buffer.meta(at)?.supplied_state else { continue };
+                let rest = self.without([entry.event].into(), told)?;
+                let mut edits = Edits::new();
+                for change in told.diff(&self.buffer, rest, Prefix::ALL)? {
+                    edits.insert(change.slot, before.get(&self.buffer, change.slot)?);
+                }
+                if !edits.is_empty() {
+                    let state = self.edit_state(told, edits)?;
+                    self.replace_supplied_state(at, told, state)?;
+                    // It may have beaten what the witnesses showed us.
+                    self.supplied.suspect(at, &us);
+                    corrected.insert(at);
+                    was_relied_on = true;
+                }
+            }
+            // Only a verdict keeps a witness from adding it again, and it gets one in the graph.
+            if was_relied_on
+                && self.buffer.meta(event.index)?.under_full_state.is_none()
+                && let Some(stored) = self.stored_as_received(event.index)?
+            {
+                self.pending.add(stored, &us, NeededAs::Parent, Arrival::Fetched);
+                self.supply_state(event.id(), before, &us)?;
+            }
+        }
+        Ok(corrected.len())
     }
 
     /// Some of the stored events before which peers are being asked for the state.
