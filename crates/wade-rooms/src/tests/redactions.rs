@@ -2,7 +2,7 @@
 
 use ruma::OwnedEventId;
 use serde_json::json;
-use wade_graph::RoomVersion;
+use wade_graph::{Draft, RoomVersion};
 use wade_store::{Sqlite, Store};
 
 use super::{
@@ -59,24 +59,64 @@ fn a_redaction_that_crosses_its_senders_demotion_is_void_unless_full_state_has_a
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: the state's content depends on the order of arrival")]
-fn a_topics_redaction_that_crosses_its_senders_demotion_has_one_outcome_in_either_order() {
-    let [one, other] = [0, 1].map(|first| {
+/// Whether a topic ends up redacted by Mallory, in both orders of that and a `change` that crosses it.
+fn outcomes_for_a_topic(change: impl Fn(&Model) -> Draft) -> [bool; 2] {
+    [0, 1].map(|first| {
         let mut model = room();
         let mut server = ada_joins(&mut model);
         server.resync(&model);
         let fork = [model.add(super::model::topic(FOUNDER, "Lathes"))];
         server.push(&model, &fork[0]);
         let crossing = redact(&mut model, MALLORY, &fork[0]);
-        let mut order = [crossing, model.add_after(model.levels(FOUNDER, json!({})), &fork, &[])];
+        let mut order = [crossing, model.add_after(change(&model), &fork, &[])];
 
         order.rotate_left(first);
         order.iter().for_each(|id| server.push(&model, id));
 
-        is_redacted(&server, &fork[0])
-    });
+        let outcome = is_redacted(&server, &fork[0]);
+        authorize_all_again(&mut server);
+        assert_eq!(is_redacted(&server, &fork[0]), outcome);
+        outcome
+    })
+}
+
+#[test]
+fn a_topics_redaction_that_crosses_its_senders_demotion_has_one_outcome_in_either_order() {
+    assert_eq!(outcomes_for_a_topic(|model| model.levels(FOUNDER, json!({}))), [false; 2]);
+    assert_eq!(outcomes_for_a_topic(|it| it.levels(FOUNDER, json!({MALLORY: 60}))), [true; 2]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the state's content depends on the order of arrival")]
+fn a_topics_redaction_that_crosses_its_senders_ban_has_one_outcome_in_either_order() {
+    let [one, other] = outcomes_for_a_topic(|_| member(FOUNDER, MALLORY, "ban"));
     assert_eq!(one, other, "known issue: the state's content depends on the order of arrival");
+}
+
+#[test]
+fn levels_whose_redaction_a_demotion_has_voided_count_whole_until_that_demotion_loses() {
+    let mut model = Model::new(RoomVersion::V10, 1);
+    model.add(member(MALLORY, MALLORY, "join"));
+    let mut levels = model.levels(FOUNDER, json!({MALLORY: 50}));
+    levels.content.insert("invite".into(), ruma::int!(50).into());
+    let levels = model.add(levels);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let (start, fork) = (model.order.len(), model.heads());
+    redact(&mut model, MALLORY, &levels);
+    (0..4).for_each(|_| chatter(&mut model));
+    model.add_after(model.levels(FOUNDER, json!({})), &fork, &[]);
+    let outcome = |server: &Server| {
+        [is_redacted(server, &levels), server.view().find(&levels).unwrap().unwrap().is_stripped]
+    };
+
+    follow(&mut server, &model, start);
+    authorize_all_again(&mut server);
+    assert_eq!(outcome(&server), [false; 2]);
+
+    let winner = model.add_after(model.levels(FOUNDER, json!({MALLORY: 60})), &fork, &[]);
+    server.push(&model, &winner);
+    assert_eq!(outcome(&server), [true; 2]);
 }
 
 #[test]

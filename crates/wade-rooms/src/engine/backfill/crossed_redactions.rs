@@ -1,7 +1,8 @@
 //! Redactions that have crossed a change of the power levels, and came first.
 //!
 //! Had they come second, they would have been [weighed](super::redaction) by the new levels. So they
-//! are weighed again. Under full state that can only bring one into force, if a demotion has lost.
+//! are weighed again. Under full state that voids only those of state events, since the state must be
+//! the same everywhere. It brings any into force if a demotion has lost.
 
 use std::collections::{BTreeMap, HashMap};
 

@@ -5,7 +5,7 @@
 //! state, and [asks again](super::crossed_redactions) when that changes. One that comes later works
 //! out what that state was.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use ruma::{
     OwnedEventId,
@@ -37,19 +37,47 @@ impl Engine {
     }
 
     /// Checks a redaction that [claims power](Self::claims_power_to_redact) against the levels in
-    /// force. One that was in time under full state stays so, since no client can undo it (ruling 25).
+    /// force. A message's that was in time under full state stays so, since no client can undo it (ruling 25).
     pub(crate) fn weigh_redaction(&mut self, redaction: &Event, in_force: Levels) -> Result<()> {
         let (room, field) = (self.cache().number, too_late_field(redaction.index));
         let (was, row) =
             (self.cache().store.room_field(room, &field)?, self.row_of(redaction.index)?);
-        let stays = was == Some(false) && self.is_shown_under_full_state(row);
+        let target = self.state_redacted_by(redaction)?;
+        let stays = was == Some(false) && target.is_none() && self.is_shown_under_full_state(row);
         let is_too_late = !stays && self.is_too_late(redaction, in_force)?;
         if let Some(row) = row.filter(|_| was == Some(!is_too_late)) {
             // A client can neither undo a redaction nor apply one that it was not given.
             self.gap_notices.owe(row.log_index);
         }
+        if let Some(target) = target.filter(|_| was == Some(!is_too_late)) {
+            self.buffer.batch.add_content_change(room, target.hash());
+            self.log.count_correction();
+            if is_too_late && target.lacks_content() {
+                self.note_stripped(&target)?;
+            }
+        }
         self.buffer.batch.set_room_field(room, &field, &is_too_late);
         self.review_if_levels_are_redacted_by(redaction)
+    }
+
+    /// The same for a re-authorization, whose levels lack those that came later and crossed the redaction. It
+    /// must not strip a state event again on its way to those. If they lose, that brings the redaction into force.
+    pub(crate) fn weigh_redaction_again(&mut self, redaction: &Event, then: Levels) -> Result<()> {
+        let (room, field) = (self.cache().number, too_late_field(redaction.index));
+        if !self.join.is_partial()
+            && self.cache().store.room_field(room, &field)? == Some(true)
+            && self.state_redacted_by(redaction)?.is_some()
+        {
+            return Ok(());
+        }
+        self.weigh_redaction(redaction, then)
+    }
+
+    /// The target of `event`, if that is a state event which we hold.
+    pub(crate) fn state_redacted_by(&mut self, event: &Event) -> Result<Option<Arc<Event>>> {
+        let Some(target) = event.redacts(self.version) else { return Ok(None) };
+        let target = self.buffer.find(&target)?.map(|it| self.buffer.event(it)).transpose()?;
+        Ok(target.filter(|it| it.state_key().is_some()))
     }
 
     fn is_too_late(&self, redaction: &Event, in_force: Levels) -> Result<bool> {

@@ -344,7 +344,7 @@ impl Engine {
                 && reauth.heads.indexes().next().is_some()
             {
                 let Some(current) = self.state_so_far(reauth)? else { return Ok(()) };
-                self.weigh_redaction(&event, self.levels_in(current)?)?;
+                self.weigh_redaction_again(&event, self.levels_in(current)?)?;
             }
             let predecessors = Predecessors::of(
                 &mut self.buffer,

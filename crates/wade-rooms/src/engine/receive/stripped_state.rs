@@ -78,7 +78,7 @@ impl Part for StrippedState {
 
 impl Engine {
     /// `event` is stored without its content.
-    pub(super) fn note_stripped(&mut self, event: &Event) -> Result<()> {
+    pub(crate) fn note_stripped(&mut self, event: &Event) -> Result<()> {
         if event.state_key().is_none() {
             return Ok(());
         } else if self.may_be_misjudged_if_stripped(event)? || self.is_in_current_state(event)? {
@@ -187,9 +187,7 @@ impl Engine {
     }
 
     fn note_state_redacted_by(&mut self, event: &Event) -> Result<()> {
-        let Some(target) = event.redacts(self.version) else { return Ok(()) };
-        let target = self.buffer.find(&target)?.map(|it| self.buffer.event(it)).transpose()?;
-        if let Some(target) = target.filter(|it| it.state_key().is_some()) {
+        if let Some(target) = self.state_redacted_by(event)? {
             self.buffer.batch.add_content_change(self.buffer.cache.number, target.hash());
             self.log.count_notice();
         }
