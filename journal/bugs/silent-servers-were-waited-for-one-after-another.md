@@ -15,4 +15,4 @@ To ask many for the state at once was not built. When an outage of our own ended
 **The cost.** A room that has no state, and whose requests keep timing out, sends each of its servers a small request for every timeout, and has up to 128 more connections open for Wade servers and as many for plain ones.
 A server that takes over 10 s to tell its version waits for the end of the call, which among 2,400 silent ones is a little over three minutes.
 
-**What is left.** A server that tells its version and never the state looks like a Synapse that is building its answer. Those are still waited for one after another.
+**What is left.** A server that tells its version and never the state looks like a Synapse that is building its answer. Those are [sounded](stalling-servers-and-liars-delayed-the-first-state.md).

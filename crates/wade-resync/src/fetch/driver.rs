@@ -254,6 +254,7 @@ impl Driver {
         if !lacks_something(&status) {
             (status.missing, status.boundary_events) = Default::default();
         }
+        self.gaps.expect_refusals(!status.is_live() && status.resync.is_none());
         if status.boundary_events.is_empty() && status.resync.is_none() {
             self.precedent.forget();
         }
@@ -412,6 +413,14 @@ impl Driver {
                     self.tasks.spawn(async move {
                         let has_answered = peer.is_up(state::roll_call::TIME_TO_ANSWER).await;
                         Done::Called(state::Input::Called { server, has_answered })
+                    });
+                }
+                state::Effect::Sound(server, event) => {
+                    let peer = self.peer_clients.source(&self.room, server.clone());
+                    self.tasks.spawn(async move {
+                        let has_begun =
+                            peer.begins_to_list(&event, state::sounding::TIME_TO_BEGIN).await;
+                        Done::Called(state::Input::Sounded { server, event, has_begun })
                     });
                 }
                 state::Effect::Cancel(event) => {

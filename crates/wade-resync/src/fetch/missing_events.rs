@@ -123,6 +123,11 @@ pub(super) struct Gaps {
     join: Option<OwnedEventId>,
     backlog_until: Option<Instant>,
     behind_until: Option<Instant>,
+    /// Whether none of our users is in the room.
+    is_out: bool,
+    /// Peers refuse a server that is out nearly everything. So from a refusal until the next find, the searches
+    /// that are past their eager attempts take turns at the pace of one. This is when the next may ask.
+    next_shared_turn: Option<Instant>,
     /// Whether a search has had a use for [`Sources::former`] since this was last taken.
     pub(super) wants_former_servers: bool,
 
@@ -158,6 +163,8 @@ impl Gaps {
             join: None,
             backlog_until: None,
             behind_until: None,
+            is_out: false,
+            next_shared_turn: None,
             wants_former_servers: false,
             storing: Smoothed::default(),
             answering: Smoothed::default(),
@@ -178,6 +185,11 @@ impl Gaps {
     /// The room is [behind](Lag), so no parent is asked for before `until`.
     pub(super) fn expect_lag(&mut self, until: Option<Instant>) {
         self.behind_until = until;
+    }
+
+    pub(super) fn expect_refusals(&mut self, is_out: bool) {
+        self.is_out = is_out;
+        self.next_shared_turn.take_if(|_| !is_out);
     }
 
     /// The parents that nobody seems to have. They are sought all the same.
@@ -212,6 +224,9 @@ impl Gaps {
                 continue;
             }
             effects.extend(self.strand(now, &event));
+            if self.awaits_shared_turn(now, &event) {
+                continue;
+            }
             effects.extend(self.attempt(now, event.clone(), sources).map(Effect::Ask));
             effects.extend(self.last_resort(now, event, sources).map(Effect::Ask));
         }
@@ -237,6 +252,17 @@ impl Gaps {
         let for_backlog = holds(self.backlog_until, LONGEST_DEFERRAL);
         let until = holds(self.behind_until, Lag::LONGEST_WAIT).or(for_backlog);
         until.map(|until| until.min(now + LOOK_AGAIN))
+    }
+
+    fn awaits_shared_turn(&mut self, now: Instant, event: &EventId) -> bool {
+        let search = self.searches.get(event).filter(|it| !it.is_eager());
+        let Some((search, turn)) = search.zip(self.next_shared_turn.as_mut()) else { return false };
+        let (must_wait, next) = (now < *turn, now + search.pause(now));
+        match must_wait {
+            true => self.agenda.set(event, next),
+            false => *turn = next,
+        }
+        must_wait
     }
 
     fn begin(&mut self, now: Instant, event: OwnedEventId, want: MissingEvent) {
@@ -384,6 +410,7 @@ impl Gaps {
                     Question::AuthChain(_) => (1, STEPS_BEFORE_ASKING_FOR_ALL),
                 };
                 for event in brought {
+                    self.next_shared_turn = None;
                     if let Some(search) = self.searches.get_mut(&event) {
                         search.first_denied = None;
                         let due = search.wait_for_the_room(now + STORING, self.storing.0);
@@ -392,6 +419,7 @@ impl Gaps {
                     self.trails.insert(event, Trail { steps, longest_walk, ..trail });
                 }
             }
+            Outcome::Refused if self.is_out => _ = self.next_shared_turn.get_or_insert(now),
             Outcome::Refused => {}
             Outcome::Unreachable => sources.failed(&server),
         }

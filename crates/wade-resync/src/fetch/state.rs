@@ -15,6 +15,7 @@
 
 pub(super) mod roll_call;
 pub(super) mod search;
+pub(super) mod sounding;
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -77,6 +78,12 @@ pub(super) enum Input {
         server: OwnedServerName,
         has_answered: bool,
     },
+    /// The end of an [`Effect::Sound`].
+    Sounded {
+        server: OwnedServerName,
+        event: OwnedEventId,
+        has_begun: bool,
+    },
     Woke,
 }
 
@@ -108,6 +115,8 @@ pub(super) enum Effect {
     Ask(Request),
     /// Find out whether this server is up, for a [roll call](roll_call).
     Call(OwnedServerName),
+    /// Find out whether this server [begins to tell](sounding) the state before this event.
+    Sound(OwnedServerName, OwnedEventId),
     /// Stop all requests about this event: the room no longer needs the answer.
     Cancel(OwnedEventId),
     SetAside(OwnedEventId),
@@ -199,6 +208,16 @@ impl StateSearches {
             Input::Called { server, has_answered } => {
                 self.roll_calls.iter_mut().for_each(|it| it.record(&server, has_answered));
             }
+            Input::Sounded { server, event, has_begun } => {
+                for lane in Self::LANES.map(|lane| lane as usize) {
+                    if self.roll_calls[lane].sounding.record(&server, has_begun)
+                        && self.searches.contains_key(&event)
+                        && !self.in_flight[lane].contains(&event)
+                    {
+                        self.agendas[lane].set(&event, now);
+                    }
+                }
+            }
             Input::Woke => {}
         }
         sources.goes_by_rank &= !self.searches.is_empty();
@@ -213,6 +232,8 @@ impl StateSearches {
         for lane in Self::LANES {
             let calls = std::iter::from_fn(|| self.roll_calls[lane as usize].next());
             effects.extend(calls.map(Effect::Call));
+            let soundings = std::iter::from_fn(|| self.roll_calls[lane as usize].sounding.next());
+            effects.extend(soundings.map(|(server, event)| Effect::Sound(server, event)));
             while self.has_room(lane)
                 && let Some(event) = self.pop_due(now, lane)
             {
@@ -247,6 +268,13 @@ impl StateSearches {
     /// Whether the state before `event` would be the first, though it is not the one at the join.
     fn is_premature(&self, event: &OwnedEventId) -> bool {
         self.awaits_first_state && !self.is_join(event) && !self.is_join_parent(event)
+    }
+
+    /// Whether it is of no use to wait for the state at the join, which only an older one can then give.
+    fn is_denied_at_join(&self, sources: &Sources) -> bool {
+        let is_denied =
+            |event| self.searches.get(event).is_some_and(|it| it.is_known_to_nobody(sources));
+        self.resync.as_ref().is_some_and(|it| it.join_parents.iter().all(is_denied))
     }
 
     fn set_resync(&mut self, now: Instant, resync: Option<Resync>) {
@@ -335,7 +363,9 @@ impl StateSearches {
         // Of those that wait together the least tried goes first, and not always the same.
         let look_again = now + LOOK_AGAIN + Duration::from_nanos(search.failures() as u64);
         if self.must_wait(now, lane, search, sources)
-            || self.is_premature(&event) && Some(now) < self.others_wait_until[lane as usize]
+            || self.is_premature(&event)
+                && Some(now) < self.others_wait_until[lane as usize]
+                && !self.is_denied_at_join(sources)
         {
             self.agendas[lane as usize].set(&event, look_again);
             return None;
@@ -376,6 +406,7 @@ impl StateSearches {
             return None;
         };
         let timeout = search.timeout(lane);
+        call.sounding.has_had_its_turn(&server);
         self.is_joins_turn[lane as usize] = self.is_premature(&event);
         self.in_flight[lane as usize].insert(event.clone());
         Some(Request { event, server, lane, timeout })
@@ -450,7 +481,9 @@ impl StateSearches {
         let in_lane =
             sources.members().iter().filter(|it| (self.speaks_wade)(it) == (lane == Lane::Wade));
         let servers = if self.awaits_first_state && is_cheap { in_lane.clone().count() } else { 1 };
-        if self.awaits_first_state && outcome == Outcome::TimedOut {
+        let has_stalled = self.awaits_first_state && outcome == Outcome::TimedOut;
+        if has_stalled {
+            self.roll_calls[lane as usize].record_stall(&server, &event);
             self.roll_calls[lane as usize].record_timeout(in_lane.cloned(), sources);
         }
         self.pause(now, lane, &event, servers);
@@ -460,6 +493,9 @@ impl StateSearches {
             search.turn_to_witnesses(lane, &server, sources);
         } else if self.awaits_first_state && outcome == Outcome::Unusable {
             // It waits with the others. Its own pause could end just as their wait does, each time.
+            self.agendas[lane as usize].set(&event, now);
+        }
+        if has_stalled && !self.roll_calls[lane as usize].sounding.ready().is_empty() {
             self.agendas[lane as usize].set(&event, now);
         }
         if outcome != Outcome::GaveParents && sources.is_witness(&server) {

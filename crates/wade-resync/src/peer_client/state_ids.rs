@@ -86,6 +86,17 @@ impl PeerClient {
         self.ids_in(answer.await?, base).map(Arc::new)
     }
 
+    /// Whether the server begins to list the state before `event` in time. The list itself is not read.
+    pub(crate) async fn begins_to_list(&self, event: &EventId, timeout: Duration) -> bool {
+        let request = get_room_state_ids::v1::Request::new(event.into(), self.room.id().into());
+        let beginning = async {
+            self.check_standing(event).await?;
+            let answer = self.clients.bulk.begin(&self.server, request, timeout).await?;
+            answer.check().await.map_err(Failure::at(&self.server))
+        };
+        beginning.await.is_ok()
+    }
+
     /// No server outside the room is asked for a state (ruling 9).
     pub(crate) async fn may_tell_state(&self, event: &EventId) -> Result<bool> {
         let (server, id) = (self.server.clone(), event.to_owned());

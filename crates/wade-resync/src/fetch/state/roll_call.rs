@@ -9,8 +9,9 @@ use std::{
     time::Duration,
 };
 
-use ruma::{OwnedServerName, ServerName};
+use ruma::{EventId, OwnedServerName, ServerName};
 
+use super::sounding::Sounding;
 use crate::fetch::Sources;
 
 /// A call of 2,400 silent servers then takes a little over three minutes.
@@ -34,6 +35,7 @@ pub(super) struct RollCall {
     clock: usize,
     /// When a call last ended.
     ended: usize,
+    pub(super) sounding: Sounding,
 }
 
 /// Both are by [`RollCall::clock`].
@@ -56,8 +58,8 @@ impl RollCall {
         !self.uncalled.is_empty() || !self.awaited.is_empty()
     }
 
-    /// Whom to ask for the state: of those present that `may_be_asked`, one that `goes_first`, a
-    /// favourite, or else the one that has waited longest.
+    /// Whom to ask for the state: of those present that `may_be_asked`, one that is ready to tell it, one that
+    /// `goes_first`, a favourite, or else the one that has waited longest.
     pub(super) fn choose(
         &mut self,
         pass: &mut Pass,
@@ -69,7 +71,9 @@ impl RollCall {
             it.answered > pass.began && !pass.asked.contains(*server) && may_be_asked(server)
         });
         let first = due.min_by_key(|(server, it)| {
-            (!goes_first(server), !sources.favourites().contains(server), it.waits_since)
+            let (is_ready, is_favourite) =
+                (self.sounding.ready().contains(*server), sources.favourites().contains(server));
+            (!is_ready, !goes_first(server), !is_favourite, it.waits_since)
         });
         if let Some((server, presence)) = first {
             self.clock += 1;
@@ -94,6 +98,13 @@ impl RollCall {
         if std::mem::replace(&mut self.has_timed_out, true) && !self.is_under_way() {
             self.uncalled.extend(servers);
             self.uncalled.sort_by_cached_key(|it| sources.is_via(it) || sources.is_witness(it));
+        }
+    }
+
+    /// If `server` is up though it has not told the state before `event`, the others that are get sounded.
+    pub(super) fn record_stall(&mut self, server: &ServerName, event: &EventId) {
+        if self.present.contains_key(server) {
+            self.sounding.go_on(event.to_owned(), self.present.keys().filter(|it| *it != server));
         }
     }
 

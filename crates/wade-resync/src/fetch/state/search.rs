@@ -41,6 +41,8 @@ pub(super) struct Search {
     witnesses_asked: Vec<OwnedServerName>,
     /// Whether those have been given a second turn.
     has_recalled_witnesses: bool,
+    /// Whether a server has told a state that we could not use.
+    was_told: bool,
 }
 
 #[derive(Default)]
@@ -72,6 +74,7 @@ impl Search {
             is_allowed,
             witnesses_asked,
             has_recalled_witnesses: false,
+            was_told: false,
         }
     }
 
@@ -245,7 +248,8 @@ impl Search {
             Outcome::TimedOut => attempts.timeouts += 1,
             // It has helped in another way, and has not been asked for the state yet.
             Outcome::GaveParents => attempts.tried.retain(|tried| *tried != server),
-            Outcome::Supplied | Outcome::Unusable | Outcome::Failed => {}
+            Outcome::Unusable => self.was_told = true,
+            Outcome::Supplied | Outcome::Failed => {}
         }
         if outcome.is_denial() {
             self.first_denied.get_or_insert(now);
@@ -268,6 +272,10 @@ impl Search {
         self.has_been_denied()
             && self.has_enough_deniers(sources)
             && self.witnesses_to_come(sources).next().is_none()
+    }
+
+    pub(super) fn is_known_to_nobody(&self, sources: &Sources) -> bool {
+        !self.was_told && self.is_widely_denied(sources)
     }
 
     pub(super) fn is_hopeless(&self, now: Instant, sources: &Sources) -> bool {

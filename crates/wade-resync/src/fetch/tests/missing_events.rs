@@ -512,3 +512,23 @@ fn the_next_step_of_a_chain_does_not_wait_for_the_whole_queue_again() {
         assert_eq!(end(&mut story, "member1").question, one("earlier"));
     }
 }
+
+#[test]
+fn a_removed_server_that_all_refuse_soon_asks_seldom_until_it_is_back() {
+    let mut story = Story::in_a_big_room();
+    story.gaps.expect_refusals(true);
+    for number in 0..100 {
+        story.want(&format!("parent{number}"), NeededAs::Parent, &format!("child{number}"));
+    }
+    let requests_in = |story: &mut Story, seconds| {
+        let effects = story.frustrate(Duration::from_secs(seconds), || Outcome::Refused);
+        effects.iter().filter(|it| matches!(it, Effect::Ask(_))).count()
+    };
+
+    assert!(requests_in(&mut story, 60) >= 100);
+    let later = requests_in(&mut story, 240);
+    assert!((1..=24).contains(&later), "{later} requests");
+
+    story.gaps.expect_refusals(false);
+    assert!(requests_in(&mut story, 120) >= 100);
+}

@@ -1,6 +1,7 @@
 //! The first state comes in time, though most of the servers never tell it.
 
 use super::*;
+use crate::fetch::state::sounding::TIME_TO_BEGIN;
 
 #[test]
 fn each_of_many_servers_is_asked_for_the_first_state_within_minutes_even_after_an_outage() {
@@ -55,6 +56,12 @@ fn time_to_first_state(
                 Effect::Call(server) => {
                     let has_answered = conduct(&server).1;
                     (!has_answered, TIME_TO_ANSWER, Input::Called { server, has_answered })
+                }
+                Effect::Sound(server, event) => {
+                    let outcome = conduct(&server).0;
+                    let end =
+                        Input::Sounded { server, event, has_begun: outcome == Outcome::Supplied };
+                    (outcome == Outcome::TimedOut, TIME_TO_BEGIN, end)
                 }
                 Effect::Cancel(_) | Effect::SetAside(_) => continue,
             };
@@ -156,14 +163,10 @@ fn a_server_that_the_user_named_is_called_before_the_names_that_the_resident_lis
 
 /// Nothing tells such a server from a Synapse that is building its answer.
 #[test]
-#[should_panic(expected = "known issue: servers that stall are waited for one after another")]
 fn servers_that_are_up_and_never_tell_the_state_do_not_delay_it_by_ten_minutes() {
     let stalls = |_| (Outcome::TimedOut, true);
     let is_in_time = |it| time_to_first_state(("s", 100), it, Duration::ZERO, stalls).is_some();
-    assert!(
-        (0..100).all(is_in_time),
-        "known issue: servers that stall are waited for one after another"
-    );
+    assert!((0..100).all(is_in_time));
 }
 
 #[test]

@@ -34,7 +34,7 @@ fn is_found(servers: &[Conduct], witnesses: &[&str], known: &str, others: usize)
                     let has_answered = conduct(&server).2;
                     (!has_answered, TIME_TO_ANSWER, Input::Called { server, has_answered })
                 }
-                Effect::Cancel(_) | Effect::SetAside(_) => continue,
+                Effect::Sound(..) | Effect::Cancel(_) | Effect::SetAside(_) => continue,
             };
             ends.push((
                 story.now + if is_silent { timeout } else { Duration::from_secs(1) },

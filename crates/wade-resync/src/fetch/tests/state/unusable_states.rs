@@ -80,7 +80,7 @@ fn time_until_supplied(
                 Effect::Call(server) => {
                     ends.push((story.now, Input::Called { server, has_answered: true }))
                 }
-                Effect::Cancel(_) | Effect::SetAside(_) => {}
+                Effect::Sound(..) | Effect::Cancel(_) | Effect::SetAside(_) => {}
             }
         }
         story.now += Duration::from_millis(100);
@@ -145,14 +145,13 @@ fn time_to_an_older_state(others: Outcome) -> Option<Duration> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: each liar delays an older state by two minutes")]
 fn a_false_older_state_delays_the_first_state_hardly_more_than_a_denial() {
     let [after_denials, after_lies] = [Outcome::Denied, Outcome::Unusable]
         .map(|others| time_to_an_older_state(others).expect("the state comes"));
 
     assert!(
         after_lies < after_denials + Duration::from_mins(1),
-        "known issue: each liar delays an older state by two minutes"
+        "{after_lies:?} against {after_denials:?}"
     );
 }
 
