@@ -401,3 +401,23 @@ fn two_servers_that_put_each_other_out_in_a_partition_end_with_one_state() {
     assert!(sides.contains(&&bobs) && sides.contains(&&adas));
     assert!(bobs == adas, "known issue: servers that put each other out differ for good");
 }
+
+/// Bob's server gets the very events of that partition, so no rule may settle it by rank.
+#[test]
+fn an_outsider_who_outranks_every_member_does_not_take_a_closed_room_by_banning_them() {
+    let mut model = Model::new(RoomVersion::V11, 1);
+    model.add(model.levels(FOUNDER, serde_json::json!({MAL: 75, BOB: 50})));
+    let bobs_join = model.add(join(BOB));
+    let mut server = joined_by(&model, &bobs_join);
+    server.resync(&model);
+    let while_public = [model.add(leave(FOUNDER))];
+    push(&mut server, &model, &while_public);
+    let closing = server.send(&mut model, rule(BOB, "invite")).unwrap();
+
+    let entry = [model.add_after(join(MAL), &while_public, &[])];
+    let ban = [model.add_after(member(MAL, BOB, "ban"), &entry, &[])];
+    push(&mut server, &model, &[entry, ban].concat());
+    server.merge_any_fork(&mut model);
+
+    assert!(has_state_after(&server, &model, &closing));
+}
