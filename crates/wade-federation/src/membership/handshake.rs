@@ -18,7 +18,7 @@ use wade_protocol::{
     fast_join::{KeyHints, Offer},
 };
 use wade_resync::failure::{Failure, Result};
-use wade_rooms::{Arrival, Error};
+use wade_rooms::{Arrival, Error, Outside};
 use wade_tasks::Backoff;
 
 use super::Remote;
@@ -118,6 +118,14 @@ impl MembershipRequest {
     }
 }
 
+/// The servers that an invite's preview or the room's ID names. The inviter's may have left since.
+fn named_servers(room: &RoomId, outside: &Outside) -> Vec<OwnedServerName> {
+    let senders = (outside.stripped_state.iter())
+        .filter_map(|event| event.get_field::<OwnedUserId>("sender").ok().flatten());
+    let servers = senders.map(|sender| sender.server_name().to_owned());
+    servers.chain(room.server_name().map(Into::into)).collect()
+}
+
 impl Remote {
     /// `via`, and then the servers that we have our own reasons to think are in the room.
     pub(super) async fn servers_for(
@@ -125,19 +133,21 @@ impl Remote {
         wish: &MembershipRequest,
         via: &[OwnedServerName],
     ) -> Result<Vec<OwnedServerName>> {
-        let mut servers = via.to_vec();
+        let (mut servers, mut named) = (via.to_vec(), Vec::new());
         let outside = outside_event(&self.store, &wish.user, &wish.room).await?;
         if let Some(inviter) = outside.map(|(_, event)| event.sender().server_name().to_owned())
             && (wish.membership == Membership::Leave
                 || self.has_a_say(&wish.room, &inviter).await?)
         {
             servers.push(inviter);
+            let outside = self.record(&wish.room, &wish.user).await?.and_then(|it| it.outside);
+            named.extend(outside.iter().flat_map(|it| named_servers(&wish.room, it)));
         }
         if let Some(status) = self.rooms.get(&wish.room).map(|room| room.status()) {
             servers.extend(status.resync.map(|resync| resync.resident));
             servers.extend(status.destinations.servers().take(MAX_SERVERS).cloned());
         }
-        let mut servers = self.first_peers(servers);
+        let mut servers = self.first_peers(servers.into_iter().chain(named));
         if servers.is_empty() {
             servers = self.first_peers(wish.room.server_name().map(Into::into));
         }
@@ -145,7 +155,7 @@ impl Remote {
     }
 
     /// As many different `servers` as are asked for one wish, without ourselves.
-    pub(super) fn first_peers(
+    fn first_peers(
         &self,
         servers: impl IntoIterator<Item = OwnedServerName>,
     ) -> Vec<OwnedServerName> {

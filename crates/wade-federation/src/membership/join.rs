@@ -11,11 +11,9 @@ mod own_parents;
 mod resume;
 mod server_list;
 mod sweep;
+mod unanswered;
 
-use std::{
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use ruma::{
     CanonicalJsonObject, MilliSecondsSinceUnixEpoch, OwnedServerName, OwnedUserId, RoomId,
@@ -46,6 +44,7 @@ use self::{
     flow::Flow,
     own_parents::may_be_for_its_parents,
     resume::{is_given_up, may_have_been_taken},
+    unanswered::Unanswered,
 };
 use super::{
     Remote,
@@ -157,17 +156,19 @@ impl Remote {
         if is_second && self.is_in(&join).await? {
             return Ok(());
         }
-        let (began, was_sent) = (self.begin_join(&join).await?, AtomicBool::new(false));
+        let (began, unanswered) = (self.begin_join(&join).await?, Unanswered::default());
         let since = MilliSecondsSinceUnixEpoch::now();
         let outcome = match self.last_departure(&join.room, &join.user).await {
-            Ok(known) => {
-                self.shake_hands(&join, known, &[], || was_sent.store(true, Relaxed)).await
-            }
+            Ok(known) => self.shake_hands(&join, known, &[], &unanswered).await,
             Err(failure) => Err(failure),
         };
-        let failure = outcome.as_ref().err().filter(|_| was_sent.into_inner());
+        let failure = outcome.as_ref().err().filter(|_| unanswered.has_sent_a_join());
         let signed_since = (occasion == Occasion::Asked).then_some(since);
-        if failure.is_some_and(may_have_been_taken) {
+        let is_open = |failure: &Failure| {
+            may_have_been_taken(failure)
+                || matches!(failure, Failure::Peer(..)) && !unanswered.joins().is_empty()
+        };
+        if failure.is_some_and(is_open) {
             self.finish_later(join, began, signed_since);
         } else {
             let abandoned = signed_since.filter(|_| failure.is_some_and(is_given_up));
@@ -192,7 +193,7 @@ impl Remote {
         join: &BegunJoin,
         departure: Departure,
         earlier: &[SentJoin],
-        on_sending: impl Fn(),
+        unanswered: &Unanswered,
     ) -> Result<()> {
         self.rooms.check_not_blocked(&join.room).await?;
         if self.is_deactivated(&join.user).await? {
@@ -209,20 +210,22 @@ impl Remote {
         let (flow, wish) = (&Flow::new(), &wish);
         let make = |server| async move {
             flow.stalled().await;
-            self.up_to_date_offer(wish, server).await
+            unanswered.offer(self.up_to_date_offer(wish, server)).await
         };
         let asked = Instant::now();
         let conclude = |sent| self.enter(sent, &via, asked, departure);
-        let on_sending = &on_sending;
         let send_one = |signed: Signed| async move {
             if self.has_left_since(&join.room, &join.user, departure).await?
                 || self.may_undo_a_kick(&signed, earlier).await?
             {
                 return Err(refusal(HAS_LEFT));
             }
-            self.note_as_sent(&signed.event).await?;
-            on_sending();
-            self.send_join(signed, flow).await
+            // The other resident may still answer, so this does not end the attempt.
+            if self.may_undo_a_kick(&signed, &unanswered.joins()).await? {
+                return Err(Failure::bad_answer(&signed.server, "its offer may follow a kick"));
+            }
+            let sent = self.note_as_sent(&signed.event).await?;
+            unanswered.join(sent, self.send_join(signed, flow)).await
         };
         let send_one = &send_one;
         let send = |offered| async move {

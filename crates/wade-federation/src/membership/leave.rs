@@ -10,7 +10,7 @@ use std::{
 };
 
 use ruma::{
-    CanonicalJsonObject, OwnedEventId, OwnedServerName, OwnedUserId, RoomId, UserId,
+    CanonicalJsonObject, OwnedEventId, OwnedServerName, RoomId, UserId,
     api::federation::membership::{create_leave_event, prepare_leave_event},
 };
 use wade_delivery::outside::outside_event;
@@ -18,7 +18,7 @@ use wade_graph::{Citations, Membership, Pdu, RoomVersion};
 use wade_net::Limits;
 use wade_protocol::fast_join::Offer;
 use wade_resync::failure::{Failure, RemoteError, Result};
-use wade_rooms::{MembershipRecord, Outside};
+use wade_rooms::MembershipRecord;
 use wade_store::{Batch, Store, StreamPosition, joins::UnheardLeave};
 use wade_tasks::spawn_worker;
 
@@ -38,14 +38,6 @@ pub enum Leaving {
     Done,
     /// A join has put them in first, and only an event of the room can end that.
     TooLate,
-}
-
-/// The servers that an invite's preview or the room's ID names. The inviter's may have left since.
-fn named_servers(room: &RoomId, outside: &Outside) -> Vec<OwnedServerName> {
-    let senders = (outside.stripped_state.iter())
-        .filter_map(|event| event.get_field::<OwnedUserId>("sender").ok().flatten());
-    let servers = senders.map(|sender| sender.server_name().to_owned());
-    servers.chain(room.server_name().map(Into::into)).collect()
 }
 
 impl Remote {
@@ -77,10 +69,7 @@ impl Remote {
         via.extend(open.and_then(|it| it.outside.clone()).into_iter().flat_map(|it| it.via));
         via.extend(knocks.iter().flat_map(|knock| knock.via.clone()));
         via.extend(self.via_of_begun_join(&wish.room, &wish.user).await?.unwrap_or_default());
-        let mut via = self.servers_for(wish, &via).await?;
-        let outside = open.and_then(|it| it.outside.as_ref());
-        via.extend(outside.into_iter().flat_map(|it| named_servers(&wish.room, it)));
-        let via = self.first_peers(via);
+        let via = self.servers_for(wish, &via).await?;
         let mut knocks = knocks.into_iter().map(|knock| knock.id).peekable();
         let may_follow_a_knock = knocks.peek().is_some();
         let ended = open.and_then(|it| it.event_id.clone()).or_else(|| knocks.peek().cloned());

@@ -172,6 +172,9 @@ fixed! { delivery:
 
 fixed! { joins:
     a_leave_ends_a_failed_rejoin,
+    a_join_that_was_taken_is_finished_though_another_resident_refuses,
+    a_join_through_a_second_resident_undoes_no_kick,
+    an_invite_can_be_accepted_though_the_inviters_server_cannot_serve_the_join,
     a_founder_returns_after_the_join_rule_has_changed,
     a_join_that_ends_late_keeps_the_settings_of_an_upgraded_room,
     a_join_that_is_made_again_undoes_no_kick,

@@ -18,7 +18,7 @@ use wade_store::{
 };
 use wade_tasks::{Backoff, spawn_worker};
 
-use super::{Departure, is_overtaken};
+use super::{Departure, is_overtaken, unanswered::Unanswered};
 use crate::{
     AUTHORISER,
     membership::{
@@ -104,11 +104,16 @@ impl Remote {
             }
             let (room, user) = (join.room.clone(), join.user.clone());
             let earlier = self.store.read(move |store| store.sent_joins(&room, &user)).await?;
-            let outcome = self.shake_hands(&join, departure, &earlier, || ()).await;
+            let unanswered = Unanswered::default();
+            let outcome = self.shake_hands(&join, departure, &earlier, &unanswered).await;
             if outcome.as_ref().is_err_and(is_overtaken) {
                 return self.end_overtaken(&join, began, asked_at).await;
             }
-            match pauses.next().filter(|_| outcome.as_ref().is_err_and(may_pass)) {
+            // The one that refuses may lag, and the silent one may have taken the join.
+            let is_open = |failure: &Failure| {
+                may_pass(failure) || matches!(failure, Failure::Peer(..)) && !unanswered.is_empty()
+            };
+            match pauses.next().filter(|_| outcome.as_ref().is_err_and(is_open)) {
                 Some(pause) => {
                     drop(under_way);
                     time::sleep(pause).await;
@@ -135,11 +140,12 @@ impl Remote {
         Ok(())
     }
 
-    pub(super) async fn note_as_sent(&self, join: &Pdu) -> Result<()> {
+    pub(super) async fn note_as_sent(&self, join: &Pdu) -> Result<SentJoin> {
         let sent = SentJoin { id: join.id().to_owned(), auth_events: join.auth_events().to_vec() };
         let mut batch = Batch::default();
-        batch.add_sent_join(join.room_id(), join.sender(), sent);
-        Ok(self.store.commit(batch).await.map(drop)?)
+        batch.add_sent_join(join.room_id(), join.sender(), sent.clone());
+        self.store.commit(batch).await?;
+        Ok(sent)
     }
 
     /// Whether a join that is made again cites a member event of its user that has come since the `earlier`
