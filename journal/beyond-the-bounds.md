@@ -7,6 +7,7 @@ For wade-resync, wade-delivery and wade-federation it has the constants that cut
 |---|---|---|
 | the walks of `removed_senders` and `crossed_redactions` | there is no bound now | yes |
 | the tips that may be overlooked heads, the changes of name in a stay, the members that show how long a server has been here, and the walks of an excerpt | there is [no bound now](bugs/small-bounds-hid-branches-and-messages.md) | yes |
+| the power levels since a mute, and the member events since an exit | there is [no bound now](bugs/a-mute-that-lost-long-ago-hid-a-message.md) | yes |
 | `hidden_rows`, 2,048 | rows move to other records | yes |
 | `MAX_WAIT_IN_ROWS`, for a server that we counted in | it waits for the merge | yes |
 | `LONGEST_FORK`, for a page | states are asked for, unless the giver would have withheld | yes |
@@ -47,7 +48,7 @@ For wade-resync, wade-delivery and wade-federation it has the constants that cut
 
 | bound | beyond it | keeps the ruling |
 |---|---|---|
-| `MAX_FETCHED_HEADS`, tips in one push, `MAX_ROUNDS`, `MAX_TOLD` and `MAX_CLAIMS` | the next visit goes on | yes |
+| `MAX_FETCHED_HEADS`, tips in one push, pages searched for holes, `MAX_ROUNDS`, `MAX_TOLD` and `MAX_CLAIMS` | the next visit goes on | yes |
 | gossip's neighbours, strangers and seen events; delegates' reserves and shares | the event comes by another way, or twice | yes |
 | the spool's pages, and ancestors that are fetched ahead | the rest come later | yes |
 | `MAX_ROOMS` in a receipt, and open reminders | a lost room waits for the next reminder | yes |
@@ -64,6 +65,6 @@ For wade-resync, wade-delivery and wade-federation it has the constants that cut
 | `SERVERS_TO_TRY`, 5, and `MAX_ASKED_FOR_CONTENT`, 12, for history | the gap stays open, and content is sought in the background | yes |
 | `MOST_PAGES` of an excerpt | the token leads on | yes |
 | `MAX_SERVERS`, 20 residents | the join fails, and nothing is acknowledged | yes |
-| `SERVERS_TO_TRY`, 3, for a date | the nearest event may be missed | no |
-| `MOST_ROUNDS`, 8, for branches that a page leaves out | that server is taken to lack them | no |
+| the 35 or so servers that are asked for a date | the nearest event may be missed | only in a room of up to 30 servers |
+| the rounds for branches that a page leaves out | there is [no bound now](bugs/a-server-was-taken-to-lack-old-branches.md) | yes |
 | `MAX_ASKED_ABOUT`, 16 unproven events | a rival past may go unnoticed | no |

@@ -131,7 +131,7 @@ Only the last build has all the fixes of leaks marked "mended" below, and none o
 | 4001375, 4002911, 4005842 | A server held a message only from a page of history, with no state for it, and gave it to nobody. | The first two have fixes of their own, and the third is a known issue. |
 | 4004218 | A later user of a server was not shown a shared message whose state was a settled guess, by our reading of the log. | P8 |
 | 4005517 | The founder, which was the only honest witness, died before it could correct the liar. | limit 8 |
-| 4008927 | A user's first join got no answer, and their second succeeded. The first was given up while a forged ban had them out, which was recorded as their own departure. So at full state we signed their leave. | a known issue |
+| 4008927 | A user's first join got no answer, and their second succeeded. The first was given up while a forged ban had them out, which was recorded as their own departure. So at full state we signed their leave. | [fixed](bugs/a-join-that-was-given-up-ended-a-later-one.md) |
 | 4007988 | A member pushed a fork from old parents to a passive server alone. It put that server's user out, and nobody could fetch it. | P6, P9 |
 | 4006630, 4008224 | A latecomer lacks a dead server's member, in a seed that has met `LostKey`. The check excuses that only for earlier members. | P3 |
 

@@ -20,6 +20,9 @@ and `in_a_closed_room_the_witnesses_are_awaited_for_much_longer`.
 Now only a witness's denial does. The others are still asked, and handed the join (the story `a_member_that_always_denied_cannot_make_a_settled_user_leave`). The price is that a user stays joined only at home
 if a resident confirms their join for an hour, passes its parents to nobody, and is then lost. That was already so if nobody denied the join.
 
+**Its messages.** A Wade member is handed the join and the messages under it, and shows those once nobody can tell their state. But if their sender had joined afresh by then, they were too late for a timeline,
+and nothing else is shown without a state. Now they go into `/messages`, if the current state allows them (`a_message_is_shown_once_though_its_senders_join_was_lost_and_made_again`). A plain server never gets them.
+
 ## What failed
 
 To keep the user in, we tried to give the denying member a further join on its own heads, and to use

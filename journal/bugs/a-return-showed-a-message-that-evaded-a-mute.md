@@ -21,7 +21,6 @@ and each path that a membership could take needed a case of its own.
 
 **What is left.** A kicked user's message stays hidden if the join that it cites never counts, since anybody can make such a join on old parents. So does a message whose sender's ban lost while we were out,
 as it always has: the state at our return does not say whether the ban has lost or is only missing. [Our join's ancestry now does](a-ban-that-lost-in-our-absence-hid-a-message.md).
-Power levels are followed back through 32 changes, so a mute that lost before those is taken to have stood (`a_message_stays_hidden_if_its_senders_mute_lost_many_changes_of_levels_ago`).
 
 ## A stay that is made up
 

@@ -1,4 +1,4 @@
-# An invite stays that the room does not have (open)
+# An invite stays that the room does not have
 
 **Found by** a model testing the fixes of invites.
 
@@ -6,6 +6,11 @@
 
 **The cause.** From outside the room we cannot tell who has the power to ban, so only the inviter's server is believed. And a kick that does not cite the invite may have crossed it, and then loses to it.
 
-**The fix.** None yet. To believe any server that knows the invite's ID would let a powerless member hide invites. To ask a resident for a join's template is untried.
+**The fix.** When a third server's removal cites the invite, we ask the inviter's server for a join's template. The invite ends if that cites the removal, if the user is refused, or if that server has left the room.
+It also ends by a later kick from the inviter's own server that does not cite it, since that server would have cited an invite that had succeeded.
 
-**The test.** `a_ban_ends_an_invite_though_the_inviter_has_left` and `a_refusal_ends_a_knock_despite_a_failed_invite` are expected to fail.
+**The cost.** Once the inviter's server has left, any member can end the invite.
+
+**What is left.** The invite stays if a plain inviter's server is out of reach just then, or hears of the removal several seconds after us. A failed invite still hides a knock until that is answered.
+
+**The test.** `a_ban_ends_an_invite_though_the_inviter_has_left` and `a_refusal_ends_a_knock_despite_a_failed_invite`.

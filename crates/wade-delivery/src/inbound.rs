@@ -39,7 +39,7 @@ pub use self::reminders::{Reminder, Reminders, Sighting};
 use self::{
     admission::Admission, joins::Joins, key_queue::KeyQueue, refusals::Refusals, spool::Spool,
 };
-use crate::outside::{Revived, ends, follows, revived, standing};
+use crate::outside::{Revived, ends, follows, is_borne_out, revived, standing};
 
 /// Less than senders wait for an answer.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -343,9 +343,12 @@ impl Inbox {
             let Some(event) = usable(parse(standing.version, room, pdu)) else { continue };
             let event = usable(self.peer_clients.verifier.verify_one(&way, event).await);
             let pusher = matches!(route, Route::Transaction).then_some(&**origin);
-            let Some(event) = event.filter(|event| ends(event, &standing.event, pusher)) else {
+            let (Some(event), transport) = (event, &self.peer_clients.transport) else { continue };
+            if !ends(&event, &standing.event, pusher)
+                && !is_borne_out(transport, &event, &standing.event).await
+            {
                 continue;
-            };
+            }
             let known = standing.replaces.as_deref().or(Some(standing.event.id()));
             let is_news = |present: Option<&_>| follows(&event, known, present);
             self.rooms.record_outside_if(is_news, &event, preview, Vec::new()).await?;

@@ -1,10 +1,21 @@
 //! Invites and knocks in rooms whose graph we do not follow.
 
-use ruma::{EventId, OwnedEventId, RoomId, ServerName, UserId};
+use std::time::Duration;
+
+use ruma::{
+    EventId, OwnedEventId, RoomId, ServerName, UserId,
+    api::federation::membership::prepare_join_event::v1 as make_join, serde::Raw,
+};
 use serde_json::value::RawValue;
+use tokio::time;
 use wade_graph::{Membership, Pdu, RoomVersion, Unverified};
+use wade_net::Transport;
+use wade_resync::peer_client::TEMPLATE_LIMITS;
 use wade_rooms::{MembershipRecord, Rooms};
 use wade_store::{Result, Store, knocks::BegunKnock};
+
+/// A removal may reach us before it reaches the inviter's server.
+const PAUSES: [Duration; 3] = [Duration::ZERO, Duration::from_millis(500), Duration::from_secs(2)];
 
 /// An invite or a knock that a peer may end.
 pub(crate) struct Standing {
@@ -120,6 +131,40 @@ pub(crate) fn ends(event: &Pdu, standing: &Pdu, pusher: Option<&ServerName>) -> 
         }
         // It is no ancestor of the invite, and a ban wins against an invite that it has crossed.
         Some(Membership::Ban) => is_inviters_word && event.depth() >= standing.depth(),
+        // The inviter's server would have cited an invite that it had sent to the room, so this one has failed.
+        Some(Membership::Leave) => {
+            standing.membership() == Some(Membership::Invite)
+                && event.sender().server_name() == inviters
+                && event.depth() >= standing.depth()
+                && event.origin_server_ts() > standing.origin_server_ts()
+        }
         _ => false,
     }
+}
+
+/// Whether the inviter's server bears out a third server's `removal` that cites the `invite`. A plain server
+/// passes none on, so it is asked for a join's template. If it has left, only the others can say.
+pub(crate) async fn is_borne_out(transport: &Transport, removal: &Pdu, invite: &Pdu) -> bool {
+    let inviters = invite.sender().server_name();
+    let Some(user) = invite.target() else { return false };
+    if !ends(removal, invite, Some(inviters))
+        || removal.auth_events().iter().all(|it| it != invite.id())
+    {
+        return false;
+    }
+    let mut request = make_join::Request::new(invite.room_id().to_owned(), user.to_owned());
+    request.ver = RoomVersion::ALL.map(RoomVersion::id).into();
+    for pause in PAUSES {
+        time::sleep(pause).await;
+        let template = match transport.send_within(inviters, request.clone(), TEMPLATE_LIMITS).await
+        {
+            Ok(offer) => Raw::<()>::from_json(offer.event),
+            Err(error) => return matches!(error.denial().map(u16::from), Some(403 | 404)),
+        };
+        let cited = template.get_field::<Vec<OwnedEventId>>("auth_events").ok().flatten();
+        if cited.iter().flatten().any(|it| it == removal.id()) {
+            return true;
+        }
+    }
+    false
 }

@@ -6,12 +6,13 @@
 //! pushed what it lacks, by a few of the room's Wade servers.
 //!
 //! The [`machine`] decides whom to visit and when, and a [`driver`] for each room carries out each
-//! [`round`]. Nothing is saved: a restart counts as news, and each room must then [`catch_up`].
+//! [`round`]. Only the search for [`holes`] is saved: a restart counts as news, and each room must then [`catch_up`].
 
 mod catch_up;
 mod driver;
 mod forgeries;
 mod greetings;
+mod holes;
 mod machine;
 mod merge;
 mod old_branches;

@@ -4,6 +4,7 @@ mod depth;
 pub(crate) mod excerpt;
 mod irregular;
 pub(crate) mod level_values;
+mod lost_target;
 mod pdu;
 pub(crate) mod receipt;
 pub(crate) mod redaction;

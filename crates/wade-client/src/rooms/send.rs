@@ -174,6 +174,10 @@ pub(super) async fn send(
             return Ok(id);
         }
         draft = room.read(|view| check_redaction(view, &draft).map(|()| draft)).await?;
+        let asked = draft.clone();
+        if let Some(repeat) = room.read(move |view| repeat_before(view, asked)).await? {
+            state_wait.send(room, repeat, None).await?;
+        }
     }
     state_wait.send(room, draft, Some(transaction)).await
 }
@@ -189,13 +193,29 @@ pub(super) async fn sent_under(
     .await
 }
 
+fn target_of(redaction: &Draft) -> Result<&EventId> {
+    let target = redaction.content.get("redacts").and_then(|id| id.as_str()?.try_into().ok());
+    target.ok_or_else(|| MatrixError::bad_json("`redacts` must be an event ID"))
+}
+
+/// Before room version 11, a redaction loses its target together with its reason, and a server that has
+/// missed it could never apply it. So if `draft` takes such a reason back, this repeats the redaction without one.
+fn repeat_before(view: &View, draft: Draft) -> Result<Option<Draft>> {
+    let version = view.version();
+    let Some(first) = view.find(target_of(&draft)?)? else { return Ok(None) };
+    let first = view.shown(first)?.event;
+    let Some(target) = first.redacts(version) else { return Ok(None) };
+    let repeat = Draft { content: texts([("redacts", Some(target.into()))]), ..draft };
+    let is_needed = !version.rules().redaction.content_field_redacts
+        && first.content().get() != "{}"
+        && view.is_for_clients(&first)?;
+    Ok((is_needed && check_redaction(view, &repeat).is_ok()).then_some(repeat))
+}
+
 /// Other servers apply any redaction of ours to any of our users' events, so only we can stop
 /// one of our users from redacting another.
 fn check_redaction(view: &View, draft: &Draft) -> Result<()> {
-    let target = draft.content.get("redacts").and_then(|id| id.as_str()?.try_into().ok());
-    let target: &EventId =
-        target.ok_or_else(|| MatrixError::bad_json("`redacts` must be an event ID"))?;
-    let target = view.find(target)?;
+    let target = view.find(target_of(draft)?)?;
     // To most servers a redacted ACL allows nobody, so they would never take the event that replaces it.
     if target.as_ref().is_some_and(|it| it.slot() == Some(Slot::of(StateEventType::RoomServerAcl)))
     {

@@ -353,7 +353,8 @@ impl Round {
             Ok(view.status().awaits_witnesses || view.has_unsettled_guess()?)
         };
         let (mut outcome, mut has_taken_all) = (Outcome::Level, !self.room.read(withholds).await?);
-        let dropped = self.dropped_heads(heads, stretch.start).await?;
+        let acknowledged = stretch.start;
+        let dropped = self.dropped_heads(heads, acknowledged).await?;
         if !dropped.is_empty() {
             stretch.start = LogIndex::default();
         }
@@ -383,6 +384,11 @@ impl Round {
                 Ok(_) | Err(wade_rooms::Error::Unauthorized(_)) => {}
                 Err(error) => return Err(error.into()),
             }
+        }
+        // It may have yet to look at what it was pushed just now.
+        let settled = if outcome == Outcome::Level { stretch.end } else { acknowledged };
+        if has_taken_all && let Err(failure) = self.fill_holes(settled).await {
+            tracing::debug!(room = %self.room.id(), "the search for holes will go on later: {failure}");
         }
         Ok(outcome)
     }
@@ -448,7 +454,7 @@ impl Round {
 
     /// Passes over any event that the peer fails on although it takes an empty transaction. Says
     /// whether there was none.
-    async fn send_page(&self, events: &[Disclosed]) -> Result<bool> {
+    pub(super) async fn send_page(&self, events: &[Disclosed]) -> Result<bool> {
         let (mut parts, mut has_taken_all) = (vec![events], true);
         while let Some(part) = parts.pop() {
             let Err(failure) = self.send_transaction(part).await else { continue };

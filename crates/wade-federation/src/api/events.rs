@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
+    slice,
     sync::Arc,
 };
 
@@ -11,11 +12,12 @@ use ruma::{
 };
 use serde_json::value::RawValue;
 use wade_delivery::outbound::DelegateService;
-use wade_graph::{Event, Identity};
+use wade_graph::{Event, EventHash, Identity};
 use wade_http::MatrixError;
 use wade_protocol::backfill;
 use wade_resync::cross_check::CrossChecks;
 use wade_rooms::{Disclosed, Removal, Room, Rooms, View};
+use wade_store::Store;
 
 use super::{
     gate::{Denial, Result, check_covered, read_as_member, read_event, read_until_removal},
@@ -27,7 +29,7 @@ use super::{
 const MAX_EVENTS: usize = 100;
 
 pub(crate) async fn event(
-    (rooms, us, cross_checks): (Rooms, Arc<Identity>, CrossChecks),
+    (rooms, us, cross_checks, store): (Rooms, Arc<Identity>, CrossChecks, Store),
     Peer(origin): Peer,
     event::Request { event_id, .. }: event::Request,
 ) -> wade_http::Result<event::Response> {
@@ -36,6 +38,9 @@ pub(crate) async fn event(
         let now = MilliSecondsSinceUnixEpoch::now();
         event::Response::new(us.server_name.clone(), now, pdu.json().to_owned())
     };
+    // First, since an event goes from the spool to its room and never back.
+    let hash = EventHash::of(&event_id).ok_or_else(unknown)?;
+    let spooling = store.read(move |store| store.room_spooling(hash)).await?;
     let mut denial = unknown();
     let mut candidates = rooms.with_event(&event_id).await.map_err(MatrixError::internal)?;
     if candidates.is_empty() {
@@ -52,6 +57,11 @@ pub(crate) async fn event(
             Ok(Some(pdu)) => return Ok(answer(pdu)),
             Err(reason) => denial = reason.into(),
         }
+    }
+    if spooling
+        .is_some_and(|number| rooms.shared_with(&origin).any(|it| it.view().number() == number))
+    {
+        denial = Denial::from(wade_rooms::Error::PartialState).into();
     }
     Err(denial)
 }
@@ -129,7 +139,8 @@ pub(crate) async fn missing_events(
     Ok(missing::Response::new(read_limiter.in_turn(ReadKind::Small, read).await?))
 }
 
-/// A page ends before a message whose state we have yet to learn. If that is its first, the peer is to ask again.
+/// A page ends before a spooled event, or a message whose state we have yet to learn. If that is its first, the
+/// peer is to ask again.
 pub(crate) async fn backfill(
     (rooms, us, read_limiter, mode): (
         Rooms,
@@ -142,6 +153,9 @@ pub(crate) async fn backfill(
 ) -> wade_http::Result<backfill::Response> {
     from.truncate(MAX_EVENTS);
     let read = move |view: &View, server: &_| {
+        if is_any_only_spooled(view, &from)? {
+            return Err(wade_rooms::Error::PartialState.into());
+        }
         let (mut pdus, mut rejected, mut stateless) = (Vec::new(), Vec::new(), None);
         let (mut cited, mut lacking) = (BTreeSet::from_iter(from.iter().cloned()), Vec::new());
         for event in walk_back(view, &from, HashSet::new(), limit)? {
@@ -163,9 +177,14 @@ pub(crate) async fn backfill(
                 Some(json) => pdus.push(json),
                 None => lacking.push(event.id().to_owned()),
             }
+            if is_any_only_spooled(view, event.prev_events())? {
+                break;
+            }
         }
         for id in cited {
-            lacking.extend(view.find(&id)?.is_none().then_some(id));
+            if !is_any_only_spooled(view, slice::from_ref(&id))? && view.find(&id)?.is_none() {
+                lacking.push(id);
+            }
         }
         let lacking = (mode == wade_protocol::ExtensionMode::Extended).then_some(lacking);
         let (origin, origin_server_ts) =
@@ -182,6 +201,16 @@ pub(crate) async fn backfill(
         }
     }
     Ok(page)
+}
+
+/// Whether we have acknowledged one of `events`, and its room has yet to be given it.
+fn is_any_only_spooled(view: &View, events: &[OwnedEventId]) -> Result<bool> {
+    for hash in events.iter().filter_map(|id| EventHash::of(id)) {
+        if !view.has(hash)? && view.store().room_spooling(hash)? == Some(view.number()) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// The held events among `from` and their ancestors, the deepest first, never passing one in `seen`.

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use ruma::{
-    MilliSecondsSinceUnixEpoch,
+    MilliSecondsSinceUnixEpoch, OwnedServerName,
     api::{
         Direction,
         federation::event::get_event_by_timestamp::v1::{Request, Response},
@@ -15,8 +16,8 @@ use wade_rooms::Room;
 
 use super::Remote;
 
-/// A user is waiting, so only a few servers are asked, and none for long.
-const SERVERS_TO_TRY: usize = 3;
+/// A user is waiting, so after so many servers the rest are asked at once, and none for long.
+const ASKED_SINGLY: usize = 3;
 const LIMITS: Limits =
     Limits { timeout: Duration::from_secs(5), ..Limits::up_to(sizes::SMALL_ANSWER) };
 
@@ -33,10 +34,14 @@ impl Remote {
             Direction::Backward => answer.origin_server_ts <= time,
         };
         let servers = self.history_sources(room, Vec::new()).await.ok()?;
-        for server in servers.into_iter().take(SERVERS_TO_TRY) {
+        let ask = async |server: &OwnedServerName| {
             let request = Request::new(room.id().to_owned(), time, direction);
-            let answer = self.peer_clients.transport.send_within(&server, request, LIMITS).await;
-            if let Some(answer) = answer.ok().filter(is_beyond) {
+            self.peer_clients.transport.send_within(server, request, LIMITS).await
+        };
+        let (likeliest, rest) = servers.split_at(servers.len().min(ASKED_SINGLY));
+        for some in likeliest.chunks(1).chain([rest]) {
+            let answers = join_all(some.iter().map(ask)).await;
+            if let Some(answer) = answers.into_iter().flatten().find(is_beyond) {
                 return Some(answer);
             }
         }

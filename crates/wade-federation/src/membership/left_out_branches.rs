@@ -26,8 +26,6 @@ use super::{Remote, backfill::has_a_short_history};
 pub(super) const SLOW_PAGE: Duration = Duration::from_mins(1);
 /// Up to so many parents are asked for singly. Synapse delays the eleventh request of a second.
 const MOST_ASKED_SINGLY: usize = 8;
-/// Each round finds at least the deepest parent. The server is taken to lack those that are left.
-const MOST_ROUNDS: usize = 8;
 const DEPTHS_REMEMBERED: usize = 4096;
 /// Some events are no messages, and some are shown already.
 const BEYOND_THE_SCREEN: usize = 8;
@@ -104,10 +102,14 @@ impl SeenDepths {
         Self(Cache::new(DEPTHS_REMEMBERED).into())
     }
 
-    /// Learns the depths of those of `ids` that `source` has.
-    async fn learn(&self, source: &PeerClient, mut ids: Vec<OwnedEventId>) {
+    /// Learns the depths of those of `ids` that a server has. Each round finds at least the deepest.
+    async fn learn<Page: Future<Output = Vec<Link>>>(
+        &self,
+        mut ids: Vec<OwnedEventId>,
+        page: impl Fn(Vec<OwnedEventId>, usize) -> Page,
+    ) {
         let mut asked = 0;
-        for _ in 0..MOST_ROUNDS {
+        loop {
             ids.retain(|id| self.0.get(id).is_none());
             if ids.is_empty() || ids.len() == asked {
                 break;
@@ -118,9 +120,9 @@ impl SeenDepths {
                 ..=MOST_ASKED_SINGLY => (1, 1),
                 _ => (MAX_STARTING_POINTS, EVENTS_IN_A_PAGE),
             };
-            let ask = |ids: &[_]| source.ask_for_history(ids.to_vec(), limit, PROMPT_PAGE);
+            let ask = |ids: &[_]| page(ids.to_vec(), limit);
             let pages = join_all(Vec::from_iter(ids.chunks(at_once).map(ask))).await;
-            for link in pages.iter().flatten().flat_map(RawPage::links) {
+            for link in pages.into_iter().flatten() {
                 self.0.insert(link.id, link.depth);
             }
         }
@@ -221,7 +223,11 @@ impl Remote {
         let unplaced = source.room.read(move |view| view.depths_of_unplaced(ids)).await?;
         if lacking.is_none() {
             let unknown = unplaced.iter().filter(|(_, depth)| depth.is_none());
-            self.seen_depths.learn(source, unknown.map(|(id, _)| id.clone()).collect()).await;
+            let page = |from, limit| async move {
+                let page = source.ask_for_history(from, limit, PROMPT_PAGE).await;
+                page.iter().flat_map(RawPage::links).collect()
+            };
+            self.seen_depths.learn(unknown.map(|(id, _)| id.clone()).collect(), page).await;
         }
         let left_out = unplaced.into_iter().filter_map(|(id, depth)| {
             let depth = depth.or_else(|| self.seen_depths.0.get(&id));
@@ -236,5 +242,25 @@ impl Remote {
             tracing::debug!(server = %source.server, ?left_out, "a page leaves out a branch");
         }
         Ok(left_out)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wade_graph::EventHash;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn every_parent_is_found_though_each_page_reaches_only_one() {
+        let (seen, ids) =
+            (SeenDepths::new(), Vec::from_iter((0..40).map(|n| EventHash([n; 32]).event_id())));
+        let page = |from: Vec<OwnedEventId>, _| async move {
+            vec![Link { id: from[0].clone(), depth: 7, parents: Vec::new() }]
+        };
+
+        seen.learn(ids.clone(), page).await;
+
+        assert!(ids.iter().all(|id| seen.0.get(id) == Some(7)));
     }
 }

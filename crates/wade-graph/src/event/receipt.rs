@@ -1,6 +1,6 @@
 //! The checks on a received event that need no room: format, signatures and content hash.
 
-use std::collections::BTreeMap;
+use std::{borrow::Cow, collections::BTreeMap};
 
 use ruma::{
     CanonicalJsonObject, EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName,
@@ -457,18 +457,27 @@ fn check_format(version: RoomVersion, pdu: &Pdu, object: &Object) -> Result<(), 
     )
 }
 
+pub(super) fn claimed_hash(object: &Object) -> Option<Base64<Standard>> {
+    Base64::parse(&*object.object("hashes")?.string("sha256")?).ok()
+}
+
 pub(super) fn body_of(object: &Object) -> Result<Body, Malformed> {
-    let claimed = object
-        .object("hashes")
-        .and_then(|hashes| Base64::<Standard>::parse(&*hashes.string("sha256")?).ok())
-        .ok_or_else(|| Malformed::because("`hashes.sha256` is missing"))?;
+    let claimed =
+        claimed_hash(object).ok_or_else(|| Malformed::because("`hashes.sha256` is missing"))?;
     Ok(if claimed.as_bytes() == content_hash(object) { Body::Intact } else { Body::Redacted })
 }
 
 /// Server-Server API, "Calculating the content hash for an event".
 pub(crate) fn content_hash(event: &Object) -> [u8; 32] {
-    Sha256::digest(unescape(&event.without(&["hashes", "signatures", "unsigned"])).as_bytes())
-        .into()
+    Sha256::digest(hashed_text(event)).into()
+}
+
+pub(super) fn hashed_text(event: &Object) -> String {
+    let text = event.without(&["hashes", "signatures", "unsigned"]);
+    match unescape(&text) {
+        Cow::Owned(changed) => changed,
+        Cow::Borrowed(_) => text,
+    }
 }
 
 /// The servers that must have signed (Server-Server API, "Validating hashes and signatures on

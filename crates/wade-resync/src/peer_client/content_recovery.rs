@@ -4,6 +4,7 @@
 //! event's own server can tell, but only once it agrees with us that we are in the room, so its
 //! answer is final only after a while. Any other server's intact copy will do, since the hash proves it.
 
+mod lost_targets;
 mod overflow;
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
@@ -14,7 +15,7 @@ use quick_cache::sync::Cache;
 use rand::seq::IteratorRandom;
 use ruma::{OwnedRoomId, OwnedServerName, ServerName, events::StateEventType};
 use tokio::time::{self, Instant};
-use wade_graph::{Body, EventHash, Graph, Prefix, Slot, Verified};
+use wade_graph::{Body, EventHash, EventIndex, Graph, Prefix, Slot, Verified};
 use wade_keys::{Route, verify::usable};
 use wade_limits::{members, strangers};
 use wade_rooms::{Rooms, View};
@@ -49,6 +50,8 @@ pub(super) struct Recoveries {
     silent: Arc<Cache<OwnedServerName, Instant>>,
     /// The rooms that have an [`overflow`], and whether it has grown since its last round began.
     overflows: Arc<Mutex<HashMap<OwnedRoomId, bool>>>,
+    /// Held by the one search for a [lost target](lost_targets) whose turn it is.
+    searching: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Recoveries {
@@ -56,7 +59,13 @@ impl Recoveries {
         let places = Arc::new(
             WaitingQuota::new(members::AWAITING_CONTENT, strangers::AWAITING_CONTENT).into(),
         );
-        Self { store, places, silent: Cache::new(SILENT_AUTHORS).into(), overflows: Arc::default() }
+        Self {
+            store,
+            places,
+            silent: Cache::new(SILENT_AUTHORS).into(),
+            overflows: Arc::default(),
+            searching: Arc::default(),
+        }
     }
 }
 
@@ -177,7 +186,7 @@ impl PeerClient {
         }
         drop(places);
         spawn_worker("recover content", async move {
-            let (mut pause, mut unasked) = (RETRIES.first, Vec::new());
+            let (mut pause, mut unasked, mut untried) = (RETRIES.first, Vec::new(), EventIndex(0));
             loop {
                 if ticket.age() >= HAS_A_PLACE_FOR {
                     self.note_overflow();
@@ -190,7 +199,11 @@ impl PeerClient {
                     _ = self.room.until(|it| it.local_members > 0), if is_out => pause = RETRIES.first,
                 }
                 is_saved = is_saved || self.save(&ticket).await;
-                if self.recover(&ticket, &mut unasked).await.is_ok_and(|is_done| is_done) {
+                if self
+                    .recover(&ticket, &mut unasked, &mut untried)
+                    .await
+                    .is_ok_and(|is_done| is_done)
+                {
                     self.forget(&ticket).await;
                     break;
                 }
@@ -207,7 +220,12 @@ impl PeerClient {
     }
 
     /// Says whether there is nothing more to be done. The `unasked` servers have the next turns.
-    async fn recover(&self, ticket: &Ticket, unasked: &mut Vec<OwnedServerName>) -> Result<bool> {
+    async fn recover(
+        &self,
+        ticket: &Ticket,
+        unasked: &mut Vec<OwnedServerName>,
+        untried: &mut EventIndex,
+    ) -> Result<bool> {
         let (id, is_overdue) = (ticket.event.event_id(), ticket.age() > RETRIES.longest);
         let question = Question::Event(id.clone(), Copies::Intact);
         let unless_fine = move |view: &View| -> Result<_> {
@@ -223,10 +241,10 @@ impl PeerClient {
             Ok(if is_fine || is_withheld {
                 Err(is_fine || is_overdue)
             } else {
-                Ok((author, is_for_us, is_settled_by_its_author(view, &event)?))
+                Ok((author, is_for_us, is_settled_by_its_author(view, &event)?, event))
             })
         };
-        let (author, is_for_us, author_decides) = match self.room.read(unless_fine).await? {
+        let (author, is_for_us, author_decides, event) = match self.room.read(unless_fine).await? {
             Ok(found) => found,
             Err(is_done) => return Ok(is_done),
         };
@@ -252,6 +270,9 @@ impl PeerClient {
             let some = unasked.drain(..unasked.len().min(ASKED_AT_ONCE)).collect::<Vec<_>>();
             copies
                 .extend(join_all(some.into_iter().map(ask)).await.into_iter().flatten().flatten());
+        }
+        if copies.is_empty() {
+            copies = self.rebuild_redaction(event, untried).await?;
         }
         let is_final = !copies.is_empty() || is_refused && is_overdue;
         self.room.store_outliers(copies).await?;

@@ -107,6 +107,7 @@ pub(crate) use self::{
         open_gaps::{AfterGaps, OPEN_GAPS_FIELD},
     },
     send::{
+        hole_search::hole_search_field,
         local::create_event,
         merge::moderators_in,
         outbox::entry_index_field,

@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, OwnedUserId};
 use wade_graph::{Draft, Event, EventIndex, Membership, Verified};
-use wade_store::{Store, rooms::ClientTransaction};
+use wade_store::{
+    Store,
+    rooms::{ClientTransaction, LogIndex},
+};
 
 use super::Room;
 use crate::{
@@ -157,6 +160,15 @@ impl Room {
         witness: OwnedServerName,
     ) -> Result<()> {
         self.writer.call(move |engine| engine.add_uncounted_head(head, &witness)).await
+    }
+
+    /// See [`crate::View::searched_for_holes`].
+    pub async fn record_search_for_holes(
+        &self,
+        server: OwnedServerName,
+        end: LogIndex,
+    ) -> Result<()> {
+        self.update(move |engine| engine.record_search_for_holes(&server, end)).await
     }
 
     /// Has a room that may be shared sign nothing until it has caught up, since its disk is known to be old.

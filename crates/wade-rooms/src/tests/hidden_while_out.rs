@@ -380,7 +380,7 @@ fn a_kicked_users_message_stays_hidden_though_an_earlier_knock_outlasts_the_kick
 }
 
 #[test]
-fn a_message_stays_hidden_if_its_senders_mute_lost_many_changes_of_levels_ago() {
+fn a_message_is_shown_though_its_senders_mute_lost_many_changes_of_levels_ago() {
     let mut scene = Scene::after(member(BOB, BOB, "leave"));
     let fork = scene.model.heads();
     scene.hears([scene.model.levels(FOUNDER, json!({BOB: -1})), rule("invite")]);
@@ -393,5 +393,23 @@ fn a_message_stays_hidden_if_its_senders_mute_lost_many_changes_of_levels_ago() 
     (0..32).for_each(|level| scene.hears([scene.model.levels(FOUNDER, json!({MALLORY: level}))]));
     scene.hears(let_in());
 
-    assert!(!scene.shows(&hello));
+    assert!(scene.shows(&hello));
+}
+
+/// Bob's join loses to a join rule, and he is let in while we are out.
+fn shows_a_message_after_so_many_changes_of_name(changes: usize) -> bool {
+    let mut scene = Scene::after(member(BOB, BOB, "leave"));
+    let hello = scene.hides_one_that_crosses_the_closing(BOB);
+    scene.misses(let_in().into_iter().chain((0..changes).map(|_| member(BOB, BOB, "join"))));
+    scene.shows(&hello)
+}
+
+#[test]
+#[should_panic(expected = "known issue: many changes of name keep a message hidden")]
+fn a_message_is_shown_however_often_its_sender_changes_his_name_while_we_are_out() {
+    assert!(shows_a_message_after_so_many_changes_of_name(1));
+    assert!(
+        shows_a_message_after_so_many_changes_of_name(40),
+        "known issue: many changes of name keep a message hidden"
+    );
 }

@@ -3,12 +3,14 @@
 
 use ruma::{OwnedEventId, server_name};
 use serde_json::json;
+use wade_graph::Draft;
 
 use super::{
     latecomers::{ADA, MALLORY, ada_joins, chatter, room, scroll_back},
     model::{FOUNDER, Model, draft, member, message},
     server::Server,
 };
+use crate::Display;
 
 /// Mallory says `count` things that the room does not hear, and it goes on without them.
 fn unheard(model: &mut Model, count: usize) -> Vec<OwnedEventId> {
@@ -240,4 +242,45 @@ fn messages_that_only_came_with_a_page_are_given_to_a_member_that_asks_for_them(
     ask_peers(&mut server, &model, &late);
 
     assert!(late.iter().all(|id| server.serves("hub", id)));
+}
+
+const BOB: &str = "@bob:late";
+
+/// Bob's resident is lost with the parent of his join. He speaks, gives up, and joins again through us.
+/// Gives the lost event and his message.
+fn a_lost_stay(since: &[Draft]) -> (Server, Model, [OwnedEventId; 2]) {
+    let (mut server, mut model, mut trunk) = super::returns::under_full_state();
+    let lost = model.add(message(FOUNDER, "Lost"));
+    let stay = [member(BOB, BOB, "join"), message(BOB, "Hello"), member(BOB, BOB, "leave")];
+    let stay = stay.map(|it| model.add(it));
+    stay.iter().for_each(|id| server.push(&model, id));
+    for draft in [member(BOB, BOB, "join"), message(BOB, "Hello again")].iter().chain(since) {
+        trunk = vec![model.add_after(draft.clone(), &trunk, &[])];
+        server.push(&model, &trunk[0]);
+    }
+    (0..4).for_each(|_| server.despair_of_states());
+    (server, model, [lost, stay[1].clone()])
+}
+
+#[test]
+fn a_message_is_shown_once_though_its_senders_join_was_lost_and_made_again() {
+    let (mut server, model, [lost, hello]) = a_lost_stay(&[]);
+    let count =
+        |server: &Server, display| server.shown(display).iter().filter(|&it| *it == hello).count();
+    assert_eq!([Display::Late, Display::Live].map(|it| count(&server, it)), [1, 0]);
+
+    server.restart();
+    server.push(&model, &lost);
+
+    assert_eq!([Display::Late, Display::Live].map(|it| count(&server, it)), [1, 0]);
+}
+
+#[test]
+fn a_message_under_a_lost_join_is_not_shown_if_its_sender_is_out_by_then() {
+    for exit in
+        [member(FOUNDER, BOB, "ban"), member(FOUNDER, BOB, "leave"), member(BOB, BOB, "leave")]
+    {
+        let (server, _, [_, hello]) = a_lost_stay(&[exit]);
+        assert!(!server.shown(Display::Quiet).contains(&hello));
+    }
 }

@@ -150,6 +150,17 @@ fn ancestors_that_a_mere_member_may_be_making_up_hold_up_a_scroll_only_for_minut
     assert!(!stays_open_for_a_backlog_of(EVE, [EVE, FAY]));
 }
 
+/// Until it comes, it looks the same as the invented parent of the next test.
+#[test]
+#[should_panic(expected = "known issue: a scroll skips a backlog that has stalled")]
+fn a_gap_stays_open_though_the_backlog_of_mere_members_stalls_for_a_minute() {
+    let mut scene = Scene::with_backlog_of(EVE, 1, [EVE, FAY]);
+
+    (0..4).for_each(|_| scene.pass(15));
+
+    assert!(scene.is_open(), "known issue: a scroll skips a backlog that has stalled");
+}
+
 #[test]
 #[should_panic(expected = "known issue: an invented parent holds up a scroll")]
 fn a_parent_that_never_comes_holds_up_a_scroll_for_seconds_at_most() {

@@ -82,7 +82,7 @@ fn the_child_of_a_boundary_event_whose_state_nobody_tells_is_a_tip_and_both_go_w
     assert!(server.engine.status().boundary_events.contains_key(&boundary_event));
     server.despair_of_states();
     assert!(server.tips_for("hub").contains(&child));
-    assert!(!super::disclosure::is_given(&server, "hub", &boundary_event), "it would be redacted");
+    assert!(server.serves("hub", &boundary_event), "it is seen to follow the founder's join");
     server.resync_without(&model, &boundary_event);
     assert!(server.serves("hub", &boundary_event) && server.serves("hub", &child));
 }

@@ -85,6 +85,55 @@ fn a_message_whose_parent_is_lost_goes_to_a_server_however_often_its_user_has_ch
 }
 
 #[test]
+fn a_message_behind_a_lost_event_goes_to_a_server_whose_join_it_follows_on_another_branch() {
+    for lost in [message(MALLORY, "Lost"), member(MALLORY, MALLORY, "join")] {
+        let (mut server, mut model) = super::visibility::among_members();
+        renew_levels(&mut server, &mut model);
+        let (fork, start) = (model.heads(), model.order.len());
+        let join = [model.add(member("@bob:late", "@bob:late", "join"))];
+        model.add(member("@bob:late", "@bob:late", "join"));
+        model.add(member("@eve:later", "@eve:later", "join"));
+        let beside = model.add_after(message(FOUNDER, "Beside"), &fork, &[]);
+        follow(&mut server, &model, start);
+        let lost = model.add_after(lost, &fork, &[]);
+        let saved =
+            model.add_after(message(MALLORY, "Saved"), &[join[0].clone(), beside, lost], &[]);
+
+        server.push(&model, &saved);
+        server.despair_of_states();
+        offered_when_overdue(&mut server);
+
+        assert!(server.serves("late", &saved) && !server.serves("later", &saved));
+    }
+}
+
+/// We hold the same in both cases, but for the hash of the lost event. In the second the server may not read.
+#[test]
+fn nothing_shows_whether_a_lost_parent_follows_a_servers_join() {
+    for follows_the_join in [true, false] {
+        let mut model = room();
+        model.add(super::history_states::visibility("joined"));
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        renew_levels(&mut server, &mut model);
+        let (fork, start) = (model.heads(), model.order.len());
+        let join = model.add(member("@bob:late", "@bob:late", "join"));
+        let beside = model.add_after(message(FOUNDER, "Beside"), &fork, &[]);
+        follow(&mut server, &model, start);
+        let parent = [if follows_the_join { join } else { beside }];
+        let lost = [model.add_after(message(MALLORY, "Lost"), &parent, &[])];
+        let saved = model.add_after(message(MALLORY, "Saved"), &lost, &[]);
+        server.push(&model, &saved);
+        server.despair_of_states();
+        assert!(!is_given(&server, "late", &saved));
+
+        server.push(&model, &lost[0]);
+
+        assert_eq!(server.serves("late", &saved), follows_the_join);
+    }
+}
+
+#[test]
 fn every_one_of_fifty_branches_beside_our_join_is_an_overlooked_head() {
     let mut model = room();
     let fork = model.heads();

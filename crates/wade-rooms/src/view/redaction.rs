@@ -37,15 +37,23 @@ impl View {
     }
 
     /// The form in which another server gets an event. An ACL stays in force though it is redacted, since
-    /// what is left of it denies everybody. So a server that comes later needs all of it.
+    /// what is left of it denies everybody. So a server that comes later needs all of it. A redaction without a reason
+    /// would lose only its target, which a server that has missed it needs.
     pub(super) fn for_servers(
         &self,
         Shown { event, redacted_because, .. }: Shown,
     ) -> Result<Arc<Event>> {
-        match redacted_because.is_some() && event.is_server_acl() {
-            true => self.event(event.index),
-            false => Ok(event),
+        if redacted_because.is_none() || !event.is_server_acl() && !event.is_redaction() {
+            return Ok(event);
         }
+        let whole = self.event(event.index)?;
+        let loses_only_its_target = || {
+            let mut rest = whole.to_object();
+            rest.remove("redacts").is_some()
+                && whole.redacts(self.version()) != event.redacts(self.version())
+                && rest == event.to_object()
+        };
+        Ok(if event.is_server_acl() || loses_only_its_target() { whole } else { event })
     }
 
     /// Visits any number of distinct events, in no particular order, in bounded memory and

@@ -98,6 +98,18 @@ impl Store {
         indexes.iter().map(|&index| hashes.hash(index)).collect()
     }
 
+    /// The numbers of up to `limit` stored events, starting at `from`.
+    pub fn events_from(
+        &self,
+        room: RoomNumber,
+        from: EventIndex,
+        limit: usize,
+    ) -> Result<Vec<EventIndex>> {
+        let mut unread = from.0.into()..1 << u32::BITS;
+        let records = self.stretch(Table::Events, room, &mut unread, Direction::Forward, limit)?;
+        Ok(records.iter().map(|(index, _)| index_of(*index)).collect())
+    }
+
     /// In the order asked for.
     pub fn summaries(&self, room: RoomNumber, indexes: &[EventIndex]) -> Result<Vec<Summary>> {
         let bytes = self.of_events(Table::Events, room, indexes.iter().copied())?;

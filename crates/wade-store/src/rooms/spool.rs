@@ -1,7 +1,7 @@
 //! Events that a peer was told we have, and that wait on disk until their room has come near them.
 
 use ruma::OwnedServerName;
-use wade_graph::Verified;
+use wade_graph::{EventHash, Verified};
 
 use super::{
     PendingRecord, RoomNumber,
@@ -41,6 +41,12 @@ impl Store {
         Ok(self.rows(sql, params![])?.into_iter().map(share).collect())
     }
 
+    /// The room in whose spool `event` is.
+    pub fn room_spooling(&self, event: EventHash) -> Result<Option<RoomNumber>> {
+        let rooms = self.rows("SELECT room FROM spool WHERE hash = ?1 LIMIT 1", params![event])?;
+        Ok(rooms.into_iter().next().map(|(room,)| room))
+    }
+
     /// Up to `limit` events in order, starting at `from`, whose places are at most `last_place`.
     pub fn spooled(
         &self,
@@ -64,8 +70,8 @@ impl Store {
 impl Batch {
     pub fn spool(&mut self, room: RoomNumber, Spooled { key, event, origin }: &Spooled) {
         let (size, record) = (event.size() as u64, pack_pending(event, origin));
-        let params = params![room, key.place, key.number, &**origin, size, record];
-        self.push("INSERT INTO spool VALUES (?1, ?2, ?3, ?4, ?5, ?6)", params);
+        let params = params![room, key.place, key.number, &**origin, size, record, event.hash()];
+        self.push("INSERT INTO spool VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)", params);
     }
 
     pub fn unspool(&mut self, room: RoomNumber, key: SpoolKey) {

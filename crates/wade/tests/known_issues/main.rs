@@ -74,11 +74,9 @@ known_issues! { scripted_peers:
         => "the room with the keyless event stays partial",
 }
 
-known_issues! { stale_invites:
-    a_ban_ends_an_invite_though_the_inviter_has_left
-        => "his sync still has the invite",
-    a_refusal_ends_a_knock_despite_a_failed_invite
-        => "but his sync has 'invite'",
+fixed! { stale_invites:
+    a_ban_ends_an_invite_though_the_inviter_has_left,
+    a_refusal_ends_a_knock_despite_a_failed_invite,
 }
 
 known_issues! { denied_servers:
@@ -88,11 +86,9 @@ known_issues! { denied_servers:
         => "has Carol as invite and Dan as None",
 }
 
-known_issues! { lost_targets:
-    a_redaction_during_an_absence_is_applied_through_synapse
-        => "Bob still reads the redacted message",
-    a_redacted_redaction_is_applied_after_an_outage
-        => "the redacted message is",
+fixed! { lost_targets:
+    a_redaction_during_an_absence_is_applied_through_synapse,
+    a_redacted_redaction_is_applied_after_an_outage,
 }
 
 known_issues! { outages:

@@ -196,6 +196,24 @@ impl Remote {
         Ok(self.store.commit(batch).await?)
     }
 
+    /// Whether the user has been in the room since a join `began`, and is banned. If the ban loses, they are to be back.
+    async fn was_in_until_a_ban(
+        &self,
+        record: Option<&MembershipRecord>,
+        began: StreamPosition,
+    ) -> Result<bool> {
+        let banned = record.filter(|it| it.membership == Membership::Ban);
+        let Some((room, left)) =
+            banned.and_then(|it| self.rooms.get(&it.room_id).zip(it.departure))
+        else {
+            return Ok(false);
+        };
+        Ok(room
+            .read(move |view| view.mark(began))
+            .await?
+            .is_none_or(|it| it.log_end < left.log_end))
+    }
+
     /// The joins that we have signed since `abandoned` are never to put the user in.
     pub(super) async fn end_join(
         &self,
@@ -205,13 +223,14 @@ impl Remote {
     ) -> Result<()> {
         let mut batch = Batch::default();
         batch.end_join(&join.room, &join.user, began);
+        let record = self.record(&join.room, &join.user).await?;
         if let Some(since) = abandoned
+            && !self.was_in_until_a_ban(record.as_ref(), began).await?
             && !self.is_in(join).await?
         {
             let until = self.rooms.date_from_outside(&join.room, &join.user).await?;
             batch.abandon_joins(&join.room, &join.user, [since, until]);
             // If a state merely lacks the user, it may be wrong, and their earlier join then stands.
-            let record = self.record(&join.room, &join.user).await?;
             let has_only_lapsed = record.is_some_and(|it| it.event_id.is_none());
             if let Some(room) = self.rooms.get(&join.room).filter(|_| !has_only_lapsed) {
                 room.record_departure(join.user.clone()).await?;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tokio::time;
 use wade_graph::EventHash;
+use wade_graph::EventIndex;
 use wade_store::parked::Ticket;
 use wade_tasks::{Backoff, spawn_worker};
 
@@ -75,7 +76,10 @@ impl PeerClient {
 
     /// Says whether the search is over.
     async fn attempt(&self, ticket: &Ticket) -> bool {
-        let is_over = self.recover(ticket, &mut Vec::new()).await.is_ok_and(|is_done| is_done);
+        let is_over = self
+            .recover(ticket, &mut Vec::new(), &mut EventIndex(0))
+            .await
+            .is_ok_and(|is_done| is_done);
         if is_over {
             self.forget(ticket).await;
         }

@@ -28,7 +28,7 @@ use wade_store::rooms::{Display, EventMeta};
 use super::{authorize::AuthMode, early_order::Unshown};
 use crate::{
     Result,
-    engine::{Engine, display::Finding},
+    engine::{Engine, display::Finding, readers::known_ancestors::is_never_told},
 };
 
 /// Between Wade servers a state nearly always comes within this time. It leaves the rest of a
@@ -94,20 +94,31 @@ impl Engine {
         let Some(arrival) = self.arrival_of(id) else { return Ok(()) };
         let Some((index, meta)) = self.buffer.find_meta(id)? else { return Ok(()) };
         let event = self.buffer.event(index)?;
+        let is_of_a_lost_stay = self.is_of_a_lost_stay(&event, &meta)?;
+        let display = if is_of_a_lost_stay { Display::Late } else { Display::Live };
         // If its sender's clock was put back, only its ancestors can tell which event is the later.
         if meta.log_index.or(meta.shown_early).is_none()
             && self.pending.may_keep_on_disk(id)
-            && self.deeper_one_shown(&event)?.is_none()
+            && (is_of_a_lost_stay || self.deeper_one_shown(&event)?.is_none())
             && self.may_be_shown_early(&event)?
-            && self.display(&event, arrival)? == Display::Live
+            && self.display(&event, arrival)? == display
             && self.has_readers_without_state(&event, &meta)?
         {
-            self.show_early(&event)?;
+            self.show_early(&event, display)?;
         }
         Ok(())
     }
 
-    fn show_early(&mut self, message: &Event) -> Result<()> {
+    /// Whether nobody can tell the state before `message`, and its sender has since joined afresh. It is
+    /// too late for a timeline, and would wait for ever for a place in history.
+    fn is_of_a_lost_stay(&self, message: &Event, meta: &EventMeta) -> Result<bool> {
+        Ok(is_never_told(meta)
+            && !self.join.is_partial()
+            && message.sender().server_name() != self.identity.server_name
+            && self.predates_senders_rejoin(message)?)
+    }
+
+    fn show_early(&mut self, message: &Event, display: Display) -> Result<()> {
         let log_index = self.log.end();
         if self.mode() == AuthMode::Full {
             self.checkpoint_if_due(log_index, None);
@@ -116,9 +127,12 @@ impl Engine {
             self.note_old(message)?;
         }
         self.record_skip(message);
-        self.append_row(message.index, Display::Live);
+        self.append_row(message.index, display);
         self.order_new_row(message, None)?;
-        self.record_shown(message, log_index)?;
+        match display {
+            Display::Live => self.record_shown(message, log_index)?,
+            _ => self.gap_notices.owe_for_new(log_index),
+        }
         // Even if it was fetched, a restart must not forget to authorize it.
         self.pending.keep_on_disk(message.id());
         tracing::debug!(id = %message.id(), "showed a message before its state was known");

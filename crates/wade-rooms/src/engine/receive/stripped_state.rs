@@ -14,7 +14,7 @@ use wade_graph::{Event, EventIndex, Graph, Membership, Pdu, Prefix, RoomState};
 use wade_store::Batch;
 
 use crate::{
-    ContentSearch, Result,
+    ContentSearch, Display, Result,
     cache::ReadCache,
     engine::{
         Engine,
@@ -105,6 +105,12 @@ impl Engine {
 
     /// Puts the `whole` event in the place of its stripped copy, and corrects what rested on that.
     pub(super) fn restore(&mut self, index: EventIndex, whole: &Pdu) -> Result<()> {
+        if self.buffer.event(index)?.redacts(self.version) != whole.redacts(self.version)
+            && let Some(row) = self.row_of(index)?.filter(|row| row.display != Display::Hidden)
+        {
+            // No client was given the redaction while it lacked its target.
+            self.gap_notices.owe(row.log_index);
+        }
         self.buffer.restore(index, whole.clone())?;
         let (event, was_rejected) =
             (self.buffer.event(index)?, self.buffer.meta(index)?.is_rejected());

@@ -18,8 +18,6 @@ use crate::{
 /// has had time to spread, and to cite it would merge a distant past into the present.
 const ROWS: u64 = 1000;
 const DAY_IN_MS: u32 = 24 * 3_600_000;
-/// How many events of one slot are looked through.
-const REACH: usize = 32;
 
 /// The exits of earlier participations, until their users' memberships change again.
 #[derive(Default, Serialize, Deserialize)]
@@ -123,14 +121,13 @@ impl Engine {
         Ok(self.follow_back(event, earlier)? == earlier)
     }
 
-    /// The first event in the line of `event` that was stored no later than `earlier`, or else the last
-    /// within reach.
+    /// The first event in the line of `event` that was stored no later than `earlier`, or else the last.
     pub(crate) fn follow_back(
         &self,
         mut event: Arc<Event>,
         earlier: EventIndex,
     ) -> Result<EventIndex> {
-        for _ in 0..REACH {
+        loop {
             let cited = AuthEvents::load(&self.buffer, &event.auth)?;
             match event.slot().and_then(|slot| cited.in_slot(slot)) {
                 Some(replaced) if event.index > earlier => event = replaced.clone(),

@@ -4,6 +4,7 @@ pub(super) mod announce;
 pub(super) mod departures;
 pub(super) mod exits;
 pub(super) mod further_joins;
+pub(super) mod hole_search;
 mod kicks;
 pub(super) mod local;
 pub(super) mod merge;

@@ -12,7 +12,7 @@ use ruma::{EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, ServerName, api::D
 use wade_graph::{Event, EventHash, EventIndex, Graph};
 use wade_store::rooms::{Display, EventMeta, LogIndex, LogRow};
 
-use crate::{Disclosed, JoinBoundary, Outgoing, Result, View};
+use crate::{Disclosed, JoinBoundary, Outgoing, Result, View, engine::hole_search_field};
 
 /// How many of a peer's events are traced back at first. That doubles while what it lacks cites
 /// something earlier still, as when it spoke at length on its own side of a partition.
@@ -187,6 +187,12 @@ impl View {
         let rows = self.rows_from(from, lacks.len())?;
         let rows = rows.iter().zip(lacks).map(|(row, &lacks)| (row.log_index, row.event, lacks));
         self.page(rows, peer, from..self.status.log_end, usize::MAX)
+    }
+
+    /// The row of this participation up to which a plain `server` has shown that it has each event, or been pushed it.
+    pub fn searched_for_holes(&self, server: &ServerName) -> Result<LogIndex> {
+        let saved = self.store().room_field(self.number(), &hole_search_field(server))?;
+        Ok(LogIndex::start_of(self.status.log_end.participation()).max(saved.unwrap_or_default()))
     }
 
     /// Only from this participation, since backfill puts rows between the others.

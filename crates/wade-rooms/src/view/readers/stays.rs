@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use wade_graph::{Entry, Event, Graph, HistoryVisibility, Membership, RoomState, cites};
+use wade_graph::{Entry, Event, Graph, HistoryVisibility, Membership, Pdu, RoomState, cites};
 
 use super::Basis;
 use crate::{
@@ -43,6 +43,14 @@ impl View {
     /// Whether stored events lead from `message` back to `member`. A guessed state does not show that by having it.
     pub(super) fn is_seen_to_follow(&self, message: &Event, member: Entry) -> Result<bool> {
         Ok(ancestry::descends(self, message, &self.event(member.event)?.pdu)? == Descent::Yes)
+    }
+
+    /// Whether stored events lead from `message` back to the join that began the stay which `join` is part of.
+    pub(super) fn is_seen_to_follow_stay(&self, message: &Pdu, join: Entry) -> Result<bool> {
+        let line = self.member_line(self.event(join.event)?, usize::MAX)?;
+        let stay = line.iter().take_while(|it| it.membership() == Some(Membership::Join));
+        let Some(first) = stay.last() else { return Ok(false) };
+        Ok(ancestry::plausibly_descends(self, message, first)? == Descent::Yes)
     }
 
     /// Whether `message` is seen to follow a removal that ends `join` and closes the message. A user can seem to have

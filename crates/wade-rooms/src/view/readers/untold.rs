@@ -21,8 +21,13 @@ impl View {
     ) -> Result<Share> {
         let is_not_closed = |join| Ok(!self.is_closed_by_a_removal(message, basis, join)?);
         let is_followed = |join| self.is_seen_to_follow(message, join);
+        let present =
+            Some(self.status.state).filter(|it| !it.is_partial() && !self.status.awaits_witnesses);
         if self.has_been_in_since(server, ancestor, is_not_closed)?
             || self.has_been_in_since(server, basis.guess(), is_followed)?
+            || self.has_been_in_since(server, present, |join| {
+                Ok(self.is_seen_to_follow_stay(message, join)? && is_not_closed(join)?)
+            })?
         {
             return Ok(Share::All);
         }
@@ -49,7 +54,10 @@ impl View {
             return Ok(Share::Undecided);
         }
         let ancestor = self.latest_state_cited_by(event)?;
-        match self.has_been_in_since(server, ancestor, |_| Ok(true))? {
+        let is_followed = |join| self.is_seen_to_follow_stay(event, join);
+        match self.has_been_in_since(server, ancestor, |_| Ok(true))?
+            || self.has_been_in_since(server, Some(status.state), is_followed)?
+        {
             true => Ok(Share::All),
             false => self.share_unless_proven(server, event),
         }

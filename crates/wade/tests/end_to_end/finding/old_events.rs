@@ -1,7 +1,15 @@
 //! Pins, links and threads reach an event from long before our join, without all that came between.
 
-use std::ops::Range;
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+};
 
+use axum::{Json, Router, routing::get};
+use http::StatusCode;
 use ruma::{MilliSecondsSinceUnixEpoch, UInt};
 use serde_json::{Value, json};
 
@@ -21,7 +29,7 @@ struct Scene {
     ada: User,
     bob: User,
     room: String,
-    _world: World,
+    world: World,
 }
 
 impl Scene {
@@ -30,18 +38,22 @@ impl Scene {
         let ((hub, gate), newcomer, puppet) =
             tokio::join!(world.gated(speaks), world.wade(), Puppet::new(&world));
         let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
-        Self { hub, gate, newcomer, puppet, ada, bob, room, _world: world }
+        Self { hub, gate, newcomer, puppet, ada, bob, room, world }
     }
 
     /// Gives the IDs of 1,500 messages, which have their numbers for bodies. They come `width` to a
     /// generation, and in bursts with long silences between them.
     async fn long_past(&self, width: usize) -> Vec<String> {
+        self.past_of(1500, width).await
+    }
+
+    async fn past_of(&self, length: u32, width: usize) -> Vec<String> {
         let Self { hub, puppet, ada, room, .. } = self;
         let pen = Pen::of(puppet, hub, ada, room).await;
         let start = [ada.set_topic(room, "The past").await];
         let (mut ids, mut pdus) = (Vec::<String>::new(), Vec::new());
         let long_ago = MilliSecondsSinceUnixEpoch::now().0 - UInt::from(100_000_000_u32);
-        for number in 0..1500_u32 {
+        for number in 0..length {
             let generation = number as usize / width;
             let parents = generation.checked_sub(1).map(|it| &ids[it * width..][..width]);
             let parents = Vec::from_iter(parents.unwrap_or(&start).iter().map(String::as_str));
@@ -171,6 +183,31 @@ async fn paging_forward_from_an_old_event_skips_nothing_though_no_peer_finds_eve
     scene.gate.forbid(&["/timestamp_to_event/"]);
 
     scene.assert_whole_past_is_reached_from(&ids, 240, 1).await;
+}
+
+#[tokio::test]
+async fn a_date_is_found_though_only_the_sixth_server_that_is_asked_knows_it() {
+    let scene = Scene::new(Speaks::PlainMatrix).await;
+    let (ids, asked) = (scene.past_of(2300, 1).await, Arc::new(AtomicUsize::new(0)));
+    let found = json!({ "event_id": ids[7], "origin_server_ts": 2 });
+    let answer = async move || match asked.fetch_add(1, Ordering::Relaxed) {
+        4 => (StatusCode::OK, Json(found)),
+        _ => (StatusCode::NOT_FOUND, Json(json!({ "errcode": "M_NOT_FOUND" }))),
+    };
+    let routes =
+        Router::new().route("/_matrix/federation/v1/timestamp_to_event/{room}", get(answer));
+    for _ in 0..5 {
+        Puppet::serving(&scene.world, routes.clone())
+            .await
+            .join(&scene.room, scene.hub.name())
+            .await;
+    }
+    scene.bob_joins().await;
+    scene.gate.forbid(&["/timestamp_to_event/"]);
+
+    let answer = scene.bob.get(&v1(&scene.room, "timestamp_to_event?ts=1&dir=f")).await.ok();
+
+    assert_eq!(answer["event_id"], ids[7]);
 }
 
 #[tokio::test]

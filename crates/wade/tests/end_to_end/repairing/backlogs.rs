@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use ruma::{MilliSecondsSinceUnixEpoch, UInt};
+use ruma::{MilliSecondsSinceUnixEpoch, UInt, api::federation::event::get_event};
 use serde_json::json;
 use tokio::time::timeout;
 use wade_graph::Verified;
 use wade_limits::members;
-use wade_protocol::heads;
+use wade_protocol::{backfill, heads};
 
 use crate::{
     harness::{PolicyServer, Port, Puppet, Server, User, World, escape, eventually, metric},
@@ -120,6 +120,27 @@ async fn a_room_that_is_slow_does_not_keep_a_plain_server_waiting() {
     assert!(scene.used("member_spooled_bytes").await > 0.0);
     policy_server.set_silent(false);
     scene.shows_in_order(&chain).await;
+}
+
+#[tokio::test]
+async fn a_member_that_asks_for_a_spooled_event_is_told_to_ask_again() {
+    let scene = Scene::new(1024).await;
+    let chain = scene.conversation(10, 1).await;
+    let policy_server = PolicyServer::new(&scene.world).await;
+    policy_server.take_charge_of(&scene.room, &scene.ada).await;
+    policy_server.set_silent(true);
+    let (stranger, id) = (Puppet::new(&scene.world).await, chain[0].id().to_owned());
+    let page = backfill::Request::new(scene.room.parse().unwrap(), vec![id.clone()], 1_u8.into());
+    let (event, server) = (get_event::v1::Request::new(id), scene.server.name());
+
+    scene.push_queue(0, &chain).await;
+
+    let member = &scene.peers[1];
+    for answer in [member.ask(server, event.clone()).await, member.ask(server, page).await] {
+        let is_put_off = answer.body.to_string().contains("UNABLE_DUE_TO_PARTIAL_STATE");
+        assert!(is_put_off || answer.body["pdus"][0]["content"]["body"] == "1", "{}", answer.body);
+    }
+    assert!(!stranger.ask(server, event).await.body.to_string().contains("PARTIAL_STATE"));
 }
 
 #[tokio::test]

@@ -7,7 +7,9 @@ mod absence;
 mod backlogs;
 mod gaps;
 mod held_heads;
+mod holes;
 mod limits;
+mod lost_targets;
 mod membership;
 mod outsiders;
 

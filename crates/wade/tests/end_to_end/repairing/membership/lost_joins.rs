@@ -232,3 +232,34 @@ async fn a_join_that_only_its_dead_resident_had_is_pushed_by_the_joiner() {
 
     has_membership(&hub.user, room, &home.user, "join").await;
 }
+
+#[tokio::test]
+async fn a_join_that_is_given_up_during_a_ban_that_loses_does_not_end_a_later_one() {
+    let Scene { room, hub, other, home, .. } = &Scene::new(Speaks::Wade).await;
+    let levels = json!({ "users": { &other.user.id: 50 } });
+    let promotion = hub.user.set_state(room, "m.room.power_levels", levels).await;
+    other.gets(room, &promotion).await;
+    let late = home.server.user("late").await;
+    hub.gate.hold("/send_join/");
+    let overtake = async {
+        let is_sent = async || hub.gate.waiting().into_iter().find(|it| it.contains("/send_join/"));
+        eventually("the first join is sent", is_sent).await;
+        late.join(room, other.name()).await;
+        home.user.join(room, other.name()).await;
+        for member in [home, other] {
+            converge(&member.user, &hub.user, room).await;
+        }
+        [other, home].into_iter().for_each(|far| hub.cut_off_from(far));
+        other.user.act(room, "ban", &late).await.ok();
+        has_membership(&home.user, room, &late, "ban").await;
+        hub.gate.stop_holding("/send_join/");
+    };
+    let (first, ()) = tokio::join!(late.try_join(room, hub.name()), overtake);
+    assert_ne!(first.status, 200);
+
+    hub.user.set_state(room, "m.room.power_levels", json!({})).await;
+    [hub, other, home].into_iter().for_each(|member| member.gate.release());
+
+    converge(&home.user, &hub.user, room).await;
+    assert_eq!(late.get("/joined_rooms").await.ok()["joined_rooms"], json!([room]));
+}

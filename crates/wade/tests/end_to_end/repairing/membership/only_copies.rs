@@ -106,6 +106,11 @@ async fn a_page_does_not_leave_out_such_a_message_though_it_is_far_ahead() {
     a_page_has_a_message_without_a_state(100).await;
 }
 
+#[tokio::test]
+async fn a_page_does_not_leave_out_a_message_that_is_spooled() {
+    a_page_has_a_message_without_a_state(1000).await;
+}
+
 async fn a_page_has_a_message_without_a_state(depth: u64) {
     let world = World::new();
     let (hub, author, reader) =

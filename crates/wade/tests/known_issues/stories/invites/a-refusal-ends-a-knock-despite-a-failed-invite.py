@@ -1,5 +1,5 @@
 """Bob knocks. Alice invites him, but his server's answer is lost, so she gets an error and the room never has the invite.
-She then refuses the knock. His sync shows an invite that never was, and the refusal does not end it. CONTROL=1: no answer is lost."""
+She then refuses the knock. His sync shows an invite that never was, and the refusal must end it. CONTROL=1: no answer is lost."""
 
 import asyncio
 
