@@ -86,6 +86,11 @@ known_issues! { denied_servers:
         => "has Carol as invite and Dan as None",
 }
 
+known_issues! { blank_copies:
+    an_honest_newcomer_blanks_no_message_on_synapse
+        => "Sam was joined throughout",
+}
+
 fixed! { lost_targets:
     a_redaction_during_an_absence_is_applied_through_synapse,
     a_redacted_redaction_is_applied_after_an_outage,
@@ -116,7 +121,7 @@ fixed! { as_root:
 
 fixed! { disks:
     after_an_empty_disk_a_message_brings_us_back_and_typing_does_not,
-    an_old_disk_passes_for_current_while_no_peer_answers,
+    an_old_data_folder_signs_nothing_while_no_peer_answers,
     peers_learn_that_a_device_was_lost_with_a_disk,
     a_restored_server_asks_a_failed_peer_again_before_it_signs,
     a_message_after_an_empty_disk_follows_its_senders_last,

@@ -79,7 +79,12 @@ impl Server {
     /// Destroys all that it keeps, on either store.
     pub(crate) fn lose_everything(&mut self) {
         fs::remove_dir_all(self.data_dir()).unwrap();
+        self.lose_ledger();
         self.use_new_schema();
+    }
+
+    pub(crate) fn lose_ledger(&self) {
+        fs::remove_dir_all(self.folder.join("data.ledger")).ok();
     }
 
     pub(crate) fn lose_signing_key(&self) {
@@ -145,7 +150,14 @@ impl Server {
     /// Waits until it has logged `text`.
     pub(crate) async fn logs(&self, text: &str) {
         let what = format!("{} logs \"{text}\"", self.name());
-        eventually(&what, async || self.log().contains(text).then_some(())).await;
+        eventually(&what, async || {
+            let log = self.log();
+            let (before, after) = log.split_once(text)?;
+            // The engine logs in mid-turn, and readers see the change only once that is committed.
+            let is_from_engine = before.rsplit('\n').next()?.contains(" wade_rooms::engine");
+            (!is_from_engine || after.contains("the turn is over")).then_some(())
+        })
+        .await;
     }
 
     /// `wade <subcommand>` with this server's settings, ready for more arguments.
