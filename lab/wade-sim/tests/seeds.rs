@@ -5,11 +5,6 @@ use std::{collections::BTreeMap, process::Command};
 /// Those of the usual seeds that meet an open bug on this build. Each must fail in just that way.
 const KNOWN_FAILURES: &[KnownFailure] = &[
     KnownFailure {
-        seed: 122,
-        words: "converge: @ada:s1 and @ada:s0 differ in the content of $enbSliEi0D (join of @ada:s2 by @ada:s2), since only one has applied its redaction",
-        issue: "A redaction of a state event can apply on some servers only",
-    },
-    KnownFailure {
         seed: 299,
         words: "privacy: s1 was given the content of $J1oe49FFw4 (m.room.message by @ada:s4), where history was shared, at 69.291s, on a state that a peer had lied about",
         issue: "A false state decides who reads",
