@@ -7,6 +7,6 @@
 **The cause.** It took the newcomer's device list, which had come with the fix for returning users. Any item that it took had the waiting ones blamed.
 
 **The fix.** Only an event that it takes does.
-One item can still overtake the others. To tell a bad first item from an outage a later one must be tried, and the bridge may come back just then.
+One item can [still overtake the others](an-event-overtook-others-during-a-retry.md). To tell a bad first item from an outage a later one must be tried, and the bridge may come back just then.
 
-**The test.** `a_join_during_a_bridges_outage_keeps_back_no_message`. `an_outage_that_ends_during_a_retry_ends_in_order` is expected to fail.
+**The test.** `a_join_during_a_bridges_outage_keeps_back_no_message`.

@@ -61,6 +61,8 @@ impl RegistrationTokens {
         if !(1..=MAX_LENGTH).contains(&token.len()) || !token.bytes().all(is_allowed) {
             let why = "A token has up to 64 of the characters A-Z, a-z, 0-9 and . _ ~ -";
             return Err(MatrixError::invalid_param(why));
+        } else if matches!(&*token, "." | "..") {
+            return Err(MatrixError::invalid_param("No URL could name that token to delete it"));
         }
         let _changing = self.changing.lock().await;
         if self.find(&token).await?.is_some() {

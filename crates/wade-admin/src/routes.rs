@@ -86,6 +86,9 @@ fn tokens(routes: Api) -> Api {
     routes
         .serve_raw(Method::GET, "/_synapse/admin/v1/registration_tokens", tokens::list)
         .serve_raw(Method::POST, "/_synapse/admin/v1/registration_tokens/new", tokens::create)
+        .serve_raw(Method::GET, "/_synapse/admin/v1/registration_tokens/new", tokens::get)
+        .serve_raw(Method::PUT, "/_synapse/admin/v1/registration_tokens/new", tokens::change)
+        .serve_raw(Method::DELETE, "/_synapse/admin/v1/registration_tokens/new", tokens::delete)
         .serve_raw(Method::GET, "/_synapse/admin/v1/registration_tokens/{token}", tokens::get)
         .serve_raw(Method::PUT, "/_synapse/admin/v1/registration_tokens/{token}", tokens::change)
         .serve_raw(Method::DELETE, "/_synapse/admin/v1/registration_tokens/{token}", tokens::delete)

@@ -54,7 +54,7 @@ pub(crate) async fn get(
     _: Admin,
     request: Incoming,
 ) -> Result<Json<Value>> {
-    Ok(Json(describe(tokens.get(&request.path_args()[0]).await?)))
+    Ok(Json(describe(tokens.get(named_in(&request)).await?)))
 }
 
 pub(crate) async fn create(
@@ -77,7 +77,7 @@ pub(crate) async fn change(
     request: Incoming,
 ) -> Result<Json<Value>> {
     let body: Body = request.json()?;
-    let token = tokens.change(&request.path_args()[0], |old| body.applied_to(old)).await?;
+    let token = tokens.change(named_in(&request), |old| body.applied_to(old)).await?;
     admin.did("has changed a registration token");
     Ok(Json(describe(token)))
 }
@@ -87,9 +87,14 @@ pub(crate) async fn delete(
     admin: Admin,
     request: Incoming,
 ) -> Result<Json<Value>> {
-    tokens.remove(&request.path_args()[0]).await?;
+    tokens.remove(named_in(&request)).await?;
     admin.did("has deleted a registration token");
     Ok(Json(json!({})))
+}
+
+/// The path that makes a token is also that of a token named `new`.
+fn named_in(request: &Incoming) -> &str {
+    request.path_args().first().map_or("new", String::as_str)
 }
 
 /// A registration here has one step, so none is ever pending.

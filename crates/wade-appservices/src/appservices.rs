@@ -53,7 +53,8 @@ impl Appservices {
 
     /// Gives each sender an account, and each new application service its cursor: it is owed what
     /// happens from now on. One that is no longer registered is owed nothing, and the sessions that
-    /// it has opened end, as do those of users who have left its namespace. This blocks.
+    /// it has opened end, as do those of users who have left its namespace. Their devices stay, with
+    /// the room keys that wait for them, since a file may be left out by mistake. This blocks.
     pub fn enrol(&self) -> wade_store::Result<()> {
         let (mut batch, known) = (Batch::default(), self.store.appservices()?);
         for id in known.iter().filter(|id| self.with_url().all(|it| it.id() != **id)) {
@@ -64,8 +65,7 @@ impl Appservices {
         }
         for (user, device, id) in self.store.appservice_sessions()? {
             if !self.all.iter().any(|it| it.id() == id && it.has_user(&user)) {
-                batch.remove_device(&user, &device);
-                batch.change_device_list(&user, Some(&device));
+                batch.revoke_session(&user, &device);
             }
         }
         let senders = self.all.iter().map(Appservice::sender);

@@ -5,7 +5,8 @@ use ruma::api::error::ErrorCode;
 use wade_http::MatrixError;
 
 /// Whether a suspended user may make a request to `path` that is not read-only. They may search,
-/// look after their own account and withdraw. Whatever is not listed here is refused.
+/// look after their own account and withdraw. Whatever is not listed here is refused. The action on a
+/// delayed event may be named in the body, so the scheduler refuses all but a cancellation.
 pub(crate) fn permits(path: &str) -> bool {
     let Some(versioned) = path.strip_prefix("/_matrix/client/") else { return false };
     matches!(
@@ -13,7 +14,8 @@ pub(crate) fn permits(path: &str) -> bool {
         ["search" | "publicRooms" | "user_directory", ..]
             | ["logout" | "devices" | "delete_devices" | "pushers" | "pushrules", ..]
             | ["keys" | "room_keys" | "sendToDevice", ..]
-            | ["delayed_events", _, "cancel"]
+            | ["delayed_events", ..]
+            | ["org.matrix.msc4140", "delayed_events", ..]
             | ["account", "deactivate" | "password"]
             | ["user", _, "filter" | "account_data" | "rooms", ..]
             | ["rooms", _, "leave" | "forget" | "redact" | "receipt" | "read_markers", ..]

@@ -24,6 +24,8 @@ use crate::{Edu, MAX_EDUS};
 const BUNDLE_BYTES: usize = 512 * 1024;
 /// An EDU that is not durable is no longer news after this.
 const TRANSIENT_LIFETIME: Duration = Duration::from_secs(30);
+/// A sender's later EDUs go on once this many earlier ones have been refused again.
+const OFFERED_FIRST: u32 = 2;
 
 /// An EDU that is kept on disk, and repeated until its destination acknowledges it.
 #[derive(Clone, Debug)]
@@ -164,11 +166,38 @@ impl EduQueue {
     pub async fn refused(&self, destination: &ServerName, most: u32) -> Result<Vec<Bundle>> {
         let name = destination.to_owned();
         let refused = self.store.read(move |store| store.refused_edus(&name, most)).await?;
-        let alone = |(key, json): (_, String)| Bundle {
-            edus: vec![(Some(key), Edu(json.into()))],
-            nonce: 0,
-        };
-        Ok(refused.into_iter().map(alone).collect())
+        Ok(refused.into_iter().map(Bundle::alone).collect())
+    }
+
+    /// Offers again, in order, what was put aside and would be overtaken by `bundle`, since the fault
+    /// may have passed. `tried` collects whether each was taken, by its identity.
+    pub async fn offer_earlier<F: Future<Output = bool>>(
+        &self,
+        destination: &ServerName,
+        bundle: &Bundle,
+        tried: &mut HashMap<String, bool>,
+        is_taken: impl Fn(&Bundle) -> F,
+    ) -> Result<()> {
+        let keys = Vec::from_iter(bundle.edus.iter().filter_map(|(key, _)| *key));
+        if keys.is_empty() || self.refused(destination, 1).await?.is_empty() {
+            return Ok(());
+        }
+        for key in keys {
+            loop {
+                let name = destination.to_owned();
+                let read = move |it: &Store| it.refused_edus_before(&name, key, OFFERED_FIRST);
+                let mut oldest = self.store.read(read).await?.into_iter().map(Bundle::alone);
+                let Some(edu) = oldest.find(|it| !tried.contains_key(&it.identity())) else {
+                    break;
+                };
+                let is_taken = is_taken(&edu).await;
+                tried.insert(edu.identity(), is_taken);
+                if is_taken {
+                    self.remove(destination, &edu).await?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Ends the sending of `bundle`, which `destination` has taken.
@@ -192,6 +221,10 @@ impl EduQueue {
 }
 
 impl Bundle {
+    fn alone((key, json): (EduKey, String)) -> Self {
+        Self { edus: vec![(Some(key), Edu(json.into()))], nonce: 0 }
+    }
+
     pub fn edus(&self) -> impl ExactSizeIterator<Item = &Edu> {
         self.edus.iter().map(|(_, edu)| edu)
     }

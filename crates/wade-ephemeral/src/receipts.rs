@@ -156,6 +156,7 @@ impl Receipts {
 
     /// A read and a commit each take many receipts, since an EDU may have 100,000.
     async fn receive(self, origin: OwnedServerName, all: Claims) -> Result<()> {
+        let later = |_| MatrixError::limit_exceeded(Duration::from_secs(1));
         for (room, mut claimed) in all {
             let Some(room) = self.sharing.room(&room) else { continue };
             while !claimed.is_empty() {
@@ -164,20 +165,24 @@ impl Receipts {
                 let in_threads =
                     some.iter().filter(|(.., it)| matches!(it.thread, ReceiptThread::Thread(_)));
                 if let count @ 1.. = in_threads.count() {
-                    let later = |_| MatrixError::limit_exceeded(Duration::from_secs(1));
                     room.spend_disk(&origin, count * MAX_ROW_BYTES).map_err(later)?;
                 }
                 let unconfirmed = self.unconfirmed.clone();
                 let check = move |view: &View| -> Result<_> {
                     let (mut batch, omitted) = checked(view, some)?;
-                    unconfirmed.admit(view, &omitted, &mut batch)?;
-                    Ok((batch, !omitted.is_empty()))
+                    if omitted > 0 {
+                        unconfirmed.note(view, &mut batch);
+                    }
+                    Ok((batch, omitted))
                 };
-                let (batch, has_omitted) = room.read(check).await?;
+                let (batch, omitted) = room.read(check).await?;
+                if omitted > 0 {
+                    room.spend_disk(&origin, omitted * MAX_ROW_BYTES).map_err(later)?;
+                }
                 if !batch.is_empty() {
                     self.store.commit(batch).await?;
                 }
-                if has_omitted {
+                if omitted > 0 {
                     self.unconfirmed.watch(room.clone());
                 }
             }
@@ -197,9 +202,9 @@ fn parse(origin: &ServerName, user: &str, json: &str) -> Option<Claimed> {
 }
 
 /// Saves those whose users are in the room. The event need not be here: a receipt may overtake it.
-/// Also gives those of the users whom a partial state omits.
-fn checked(view: &View, claimed: Vec<Claimed>) -> wade_rooms::Result<(Batch, Vec<OwnedUserId>)> {
-    let (mut batch, mut omitted) = (Batch::default(), Vec::new());
+/// Also counts the users whom a partial state omits.
+fn checked(view: &View, claimed: Vec<Claimed>) -> wade_rooms::Result<(Batch, usize)> {
+    let (mut batch, mut omitted) = (Batch::default(), 0);
     for (user_id, event_id, data) in claimed {
         let Ok(thread) = thread_name(&data.thread) else { continue };
         if !is_remote_member(view, &user_id)? {
@@ -208,7 +213,7 @@ fn checked(view: &View, claimed: Vec<Claimed>) -> wade_rooms::Result<(Batch, Vec
             view.lookup(view.status().state, Slot::member(&user_id))?,
             Lookup::Unknown
         ) {
-            omitted.push(user_id.clone());
+            omitted += 1;
         }
         let receipt = Receipt {
             room_id: view.id().to_owned(),

@@ -41,10 +41,6 @@ pub const PENDING: Quota =
 pub const SPOOLED_BYTES: Quota =
     Quota { name: "member_spooled_bytes", each: 256 * MIB, light: MIB, total: 2048 * MIB };
 
-/// One server's users who have receipts in a room though its partial state omits them.
-/// A total would let others hold up an honest server's queue.
-pub const UNCONFIRMED_READERS: usize = 20_000;
-
 /// Each room's pushed events that still wait, but only on disk, since the room has gone on without them.
 /// Beyond this they stay in memory, and so go on counting as [`PENDING`].
 pub const SHELVED: Quota = Quota { name: "member_shelved", ..PENDING };

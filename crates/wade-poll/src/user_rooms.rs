@@ -53,14 +53,11 @@ impl UserRooms {
         let mut by_id = BTreeMap::new();
         for mut record in store.memberships(user)? {
             let graph = rooms.get(&record.room_id);
+            let is_excess_invite = invite_rate.holds_back(store, user, &record)?;
             let source = match (record.outside.take(), graph.clone()) {
                 (Some(outside), _) => Source::Outside(outside),
                 (None, Some(room)) => Source::Graph(room),
                 (None, None) => return Ok(None),
-            };
-            let is_excess_invite = match &source {
-                Source::Graph(room) => invite_rate.holds_back(store, user, &record, room)?,
-                Source::Outside(_) => false,
             };
             by_id.insert(
                 record.room_id.clone(),

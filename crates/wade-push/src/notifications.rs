@@ -201,20 +201,30 @@ impl Recipient<'_> {
     }
 
     /// What is unread from `start` up to `mark`, oldest first: the newest `limit` notifications,
-    /// and the newest `limit` highlights.
-    pub fn unread(
+    /// and the newest `limit` highlights. Only a row that `is_news` counts, and only if it would
+    /// have notified under the `earlier` preferences of its time too.
+    pub(crate) fn unread(
         &mut self,
         view: &View,
         start: LogIndex,
         mark: Mark,
         limit: usize,
+        earlier: &[(Range<LogIndex>, &EarlierPreferences)],
+        is_news: impl Fn(LogIndex) -> Result<bool>,
     ) -> Result<Vec<Notification>> {
         self.advance(&[(view, mark)])?;
         let (room, mut found) = (&self.user.rooms[view.id()], Vec::new());
-        for index in room.unread.newest(start, limit).into_iter().filter(|&it| it < mark.log_end) {
-            let one = Mark { log_end: index.next(), ..mark };
-            let rows = Rows { earlier: Vec::new(), start: index };
-            found.extend(room.list(self.timelines, self.user.preferences(), view, rows, one)?);
+        let under = |preferences: &Preferences, row: LogIndex| {
+            let one = Mark { log_end: row.next(), ..mark };
+            let rows = Rows { earlier: Vec::new(), start: row };
+            room.list(self.timelines, preferences, view, rows, one)
+        };
+        let is_wanted = |row| match earlier.iter().find(|(rows, _)| rows.contains(&row)) {
+            Some((_, then)) if under(&then.preferences, row)?.is_empty() => Ok(false),
+            _ => is_news(row),
+        };
+        for row in room.unread.newest(start..mark.log_end, limit, is_wanted)? {
+            found.extend(under(self.user.preferences(), row)?);
         }
         Ok(found)
     }
@@ -250,19 +260,6 @@ impl Recipient<'_> {
             EarlierPreferences { during: it.during, preferences }
         });
         Ok(earlier.collect())
-    }
-
-    /// Whether a row that [`Self::unread`] gave would have notified under `earlier` too.
-    pub(crate) fn wanted_event(
-        &self,
-        earlier: &EarlierPreferences,
-        view: &View,
-        row: LogIndex,
-        mark: Mark,
-    ) -> Result<bool> {
-        let (room, rows) = (&self.user.rooms[view.id()], Rows { earlier: Vec::new(), start: row });
-        let one = Mark { log_end: row.next(), ..mark };
-        Ok(!room.list(self.timelines, &earlier.preferences, view, rows, one)?.is_empty())
     }
 
     /// Evaluates what the user has not been through in each room, up to its mark. The other methods

@@ -1,6 +1,6 @@
 //! The events in one room that have notified a user and that they have not read.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use roaring::RoaringTreemap;
 use ruma::OwnedEventId;
@@ -123,8 +123,13 @@ impl Unread {
         sets.is_some_and(|sets| sets.plain.contains(event.0) || sets.highlights.contains(event.0))
     }
 
-    /// The newest `limit` highlights from `start` on, and as many of all notifications.
-    pub(crate) fn newest(&self, start: LogIndex, limit: usize) -> Vec<LogIndex> {
+    /// The newest `limit` wanted highlights in `rows`, and as many of all wanted notifications.
+    pub(crate) fn newest(
+        &self,
+        rows: Range<LogIndex>,
+        limit: usize,
+        is_wanted: impl Fn(LogIndex) -> Result<bool>,
+    ) -> Result<Vec<LogIndex>> {
         let mut found = RoaringTreemap::new();
         let (mut notifications, mut highlights) = (RoaringTreemap::new(), RoaringTreemap::new());
         for sets in self.0.values() {
@@ -132,9 +137,15 @@ impl Unread {
             highlights |= &sets.highlights;
         }
         for set in [notifications, highlights] {
-            found.extend(set.iter().rev().take_while(|&index| index >= start.0).take(limit));
+            let newest = set.iter().rev().map(LogIndex).take_while(|&row| row >= rows.start);
+            let wanted = newest
+                .filter(|&row| row < rows.end)
+                .filter_map(|row| is_wanted(row).map(|is| is.then_some(row)).transpose());
+            for row in wanted.take(limit) {
+                found.insert(row?.0);
+            }
         }
-        found.iter().map(LogIndex).collect()
+        Ok(found.iter().map(LogIndex).collect())
     }
 
     pub(crate) fn counts(&self, read: &ReadUpTo) -> UnreadCounts {

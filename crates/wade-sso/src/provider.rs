@@ -2,6 +2,7 @@
 
 use std::{
     pin::Pin,
+    sync::OnceLock,
     time::{Duration, SystemTime},
 };
 
@@ -18,6 +19,7 @@ use openidconnect::{
     },
 };
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 use tokio::{sync::Mutex, time::Instant};
 use url::Url;
 use wade_limits::sizes;
@@ -136,9 +138,10 @@ impl Provider {
             && let Ok(request) =
                 client.user_info(tokens.access_token().clone(), Some(subject.clone()))
         {
-            let more: UserInfoClaims<Claims, CoreGenderClaim> =
-                request.request_async(&self.web).await?;
+            let web = UserInfoWeb { web: &self.web, claims: OnceLock::new() };
+            let more: UserInfoClaims<Claims, CoreGenderClaim> = request.request_async(&web).await?;
             claims.add(&more);
+            claims.add(&web.claims.get());
         }
         Ok(Login { person: Person { subject: subject.to_string(), claims }, is_fresh })
     }
@@ -196,6 +199,33 @@ impl<'c> AsyncHttpClient<'c> for Web {
             self.check(request.uri().scheme_str().unwrap_or_default())?;
             let limits = Limits::up_to(sizes::PROVIDER_ANSWER);
             Ok(self.client.send(request.map(Into::into), limits).await?.map(Into::into))
+        })
+    }
+}
+
+/// The library refuses a user's info for any standard claim of another type, though we may have no use
+/// for it. So it is left only the subject to check.
+struct UserInfoWeb<'w> {
+    web: &'w Web,
+    claims: OnceLock<Value>,
+}
+
+impl<'c> AsyncHttpClient<'c> for UserInfoWeb<'_> {
+    type Error = wade_net::Error;
+    type Future = <Web as AsyncHttpClient<'c>>::Future;
+
+    fn call(&'c self, request: HttpRequest) -> Self::Future {
+        Box::pin(async move {
+            let mut answer = self.web.call(request).await?;
+            let typed = UserInfoClaims::<Claims, CoreGenderClaim>::from_json::<Self::Error>;
+            // Where it can read them, it also mends some, such as a boolean in quotes.
+            if typed(answer.body(), None).is_err()
+                && let Ok(claims) = serde_json::from_slice(answer.body())
+            {
+                let subject = &self.claims.get_or_init(|| claims)["sub"];
+                *answer.body_mut() = json!({ "sub": subject }).to_string().into();
+            }
+            Ok(answer)
         })
     }
 }

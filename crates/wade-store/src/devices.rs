@@ -232,18 +232,38 @@ impl Batch {
         self.push(sql, params![user, device, name]);
     }
 
+    /// Ends a device's session, and keeps its keys and messages for its next login.
+    pub fn revoke_session(&mut self, user: &UserId, device: &DeviceId) {
+        let nobodys = TokenHash(rand::random());
+        self.remove_what_a_session_began(user, device);
+        self.push(
+            "UPDATE devices SET token_hash = ?3, login = ?3, refresh_hash = NULL,
+                previous_refresh_hash = NULL
+             WHERE user_id = ?1 AND device_id = ?2",
+            params![user, device, nobodys],
+        );
+    }
+
+    fn remove_what_a_session_began(&mut self, user: &UserId, device: &DeviceId) {
+        self.remove_pushers_of(user, device);
+        for sql in [
+            "DELETE FROM appservice_sessions WHERE user_id = ?1 AND device_id = ?2",
+            "DELETE FROM delayed_events
+             WHERE user_id = ?1 AND (device_id = ?2 OR device_id IS NULL) AND outcome IS NULL",
+        ] {
+            self.push(sql, params![user, device]);
+        }
+    }
+
     /// Also removes the device's keys, and the messages that wait for it.
     pub fn remove_device(&mut self, user: &UserId, device: &DeviceId) {
         self.touch((user, device), Kind::OneTimeKeys);
         self.touch((user, device), Kind::ToDevice);
-        self.remove_pushers_of(user, device);
+        self.remove_what_a_session_began(user, device);
         self.remove_transactions_of(user, device);
         for sql in [
             "DELETE FROM devices WHERE user_id = ?1 AND device_id = ?2",
             "DELETE FROM retired_tokens WHERE user_id = ?1 AND device_id = ?2",
-            "DELETE FROM appservice_sessions WHERE user_id = ?1 AND device_id = ?2",
-            "DELETE FROM delayed_events
-             WHERE user_id = ?1 AND (device_id = ?2 OR device_id IS NULL) AND outcome IS NULL",
             "DELETE FROM device_keys WHERE user_id = ?1 AND device_id = ?2",
             "DELETE FROM one_time_keys WHERE user_id = ?1 AND device_id = ?2",
             "DELETE FROM claimed_keys WHERE user_id = ?1 AND device_id = ?2",

@@ -78,6 +78,23 @@ impl Store {
         self.edus(sql, destination, limit)
     }
 
+    /// The oldest refused ones that have the same sender as the one at `key`, and came before it.
+    pub fn refused_edus_before(
+        &self,
+        destination: &ServerName,
+        key: EduKey,
+        limit: u32,
+    ) -> Result<Vec<(EduKey, String)>> {
+        let sql = "SELECT position, number, json FROM outgoing_edus
+                   WHERE destination = ?1 AND refusals > 0 AND (position, number) < (?2, ?3)
+                   AND sender = (SELECT sender FROM outgoing_edus
+                                 WHERE destination = ?1 AND position = ?2 AND number = ?3)
+                   ORDER BY position, number LIMIT ?4";
+        let edu = |(position, number, json)| (EduKey { position, number }, json);
+        let rows = self.rows(sql, params![destination, key.position, key.number, limit])?;
+        Ok(rows.into_iter().map(edu).collect())
+    }
+
     fn edus(
         &self,
         sql: &'static str,

@@ -52,11 +52,13 @@ const RETRY_EVERY: Duration = Duration::from_hours(1);
 
 /// The pause before the next item, for each suspect. So a day's outage makes only some 3,000.
 const PAUSE_PER_SUSPECT: Duration = Duration::from_millis(20);
-/// How long there must be nothing else to send before all suspects are tried again.
+/// How long there must be nothing else to send before the first suspect is tried again.
 const RETRY_SUSPECTS_AFTER: Duration = Duration::from_secs(10);
 /// The suspects that are tried before each later item. An outage may begin with a bad item. But
 /// whichever is being tried when the service comes back overtakes the others, so they are few.
 const SUSPECTS_TRIED_FIRST: usize = 2;
+/// For the same reason, a round through all suspects follows a pause of this many times its length.
+const PAUSE_PER_ROUND: u32 = 100;
 
 /// Gives an event the form that clients know.
 pub type Present = fn(&View, Arc<Event>) -> Result<Box<RawValue>>;
@@ -83,8 +85,10 @@ pub(crate) struct Feed {
     last_id: u64,
     /// The items that have caused an internal error since the service last took one, in order.
     suspects: Vec<SavedTransaction>,
-    /// When they are all tried again.
+    /// When the first is tried again.
     suspects_due: Instant,
+    /// When the last of them was tried.
+    round_ended: Instant,
     outsiders_queries: Arc<RateLimiter<Payer>>,
 }
 
@@ -104,6 +108,7 @@ impl Feed {
             last_id: 0,
             suspects: Vec::new(),
             suspects_due: Instant::now(),
+            round_ended: Instant::now(),
             outsiders_queries,
         }
     }
@@ -128,20 +133,22 @@ impl Feed {
         let [mut saved_at, mut retried_at] = [Instant::now(); 2];
         let mut reader = Reader::new(self.appservice.clone(), self.sources.clone(), saved.cursor);
         loop {
-            let has_suspects = !self.suspects.is_empty();
+            let (has_suspects, mut has_pinged) = (!self.suspects.is_empty(), false);
             if let Some(head) = reader.caught_up_to() {
                 tokio::select! {
                     biased;
-                    () = self.appservice.is_back.notified(), if has_suspects => {
-                        self.suspects_due = Instant::now();
-                    }
+                    () = self.appservice.is_back.notified(), if has_suspects => has_pinged = true,
                     _ = self.store.changes().head_after(head) => {}
                     () = sleep_until(self.suspects_due), if has_suspects => {}
                     () = sleep_until(retried_at + RETRY_EVERY) => {}
                 }
             }
-            if has_suspects && self.suspects_due <= Instant::now() {
-                let cleared = self.try_suspects(usize::MAX).await?;
+            if has_pinged || has_suspects && self.suspects_due <= Instant::now() {
+                let (paused, others) = (self.round_ended.elapsed(), self.suspects.len() as u32 - 1);
+                let is_due =
+                    |each: Duration| paused >= RETRY_EVERY.min(others * PAUSE_PER_ROUND * each);
+                let goes_on = |tried, took: Duration| has_pinged || tried > 1 || is_due(took);
+                let cleared = self.try_suspects(goes_on).await?;
                 self.send_all(cleared).await?;
             }
             if retried_at.elapsed() >= RETRY_EVERY {
@@ -204,7 +211,7 @@ impl Feed {
     async fn send_all(&mut self, transactions: Vec<SavedTransaction>) -> Result<()> {
         let mut queue = VecDeque::from(transactions);
         while !queue.is_empty() {
-            let cleared = self.try_suspects(SUSPECTS_TRIED_FIRST).await?;
+            let cleared = self.try_suspects(|tried, _| tried < SUSPECTS_TRIED_FIRST).await?;
             cleared.into_iter().rev().for_each(|it| queue.push_front(it));
             let Some(mut transaction) = queue.pop_front() else { break };
             let (mut batch, id) = (Batch::default(), transaction.id);
@@ -246,6 +253,7 @@ impl Feed {
             }
             Rejection::InternalError => {
                 self.suspects.push(item);
+                self.round_ended = Instant::now();
                 sleep(self.pause_for_suspects()).await;
                 self.suspects_due = Instant::now() + RETRY_SUSPECTS_AFTER;
             }
@@ -253,18 +261,27 @@ impl Feed {
         Ok(())
     }
 
-    /// Tries the first `count` suspects in order. If the service takes one, it has had an outage.
+    /// Tries the suspects in order. `goes_on` is told how many have failed, and how long that took.
+    ///
+    /// If the service takes one, it has had an outage.
     /// Those behind that one are then returned, and keep their places. Those before it are to blame,
     /// unless the outage has ended only since they were tried.
-    async fn try_suspects(&mut self, count: usize) -> Result<Vec<SavedTransaction>> {
-        let mut suspects = std::mem::take(&mut self.suspects);
-        for nth in 0..count.min(suspects.len()) {
+    async fn try_suspects(
+        &mut self,
+        goes_on: impl Fn(usize, Duration) -> bool,
+    ) -> Result<Vec<SavedTransaction>> {
+        let (mut suspects, started) = (std::mem::take(&mut self.suspects), Instant::now());
+        for nth in 0..suspects.len() {
             if self.offer(&mut suspects[nth]).await?.is_ok() {
                 let mut batch = Batch::default();
                 batch.remove_appservice_transaction(self.appservice.id(), suspects[nth].id);
                 self.judge(&mut suspects[..nth], &mut batch).await?;
                 self.store.commit(batch).await?;
                 return Ok(suspects.split_off(nth + 1));
+            } else if nth + 1 == suspects.len() {
+                self.round_ended = Instant::now();
+            } else if !goes_on(nth + 1, started.elapsed()) {
+                break;
             }
         }
         self.suspects = suspects;

@@ -83,13 +83,13 @@ pub(crate) async fn create(
     if is_published {
         directory.publish(room.id(), &creator).await?;
     }
-    successors.carry_over(&creator, room.id()).await;
+    let carried = successors.carry_over(&creator, room.id()).await;
     // One invite that fails keeps back no other. The room exists by now, so the error names it.
     let mut outcome = memberships.renew_introduction(room.id(), &creator, &introduction).await;
     for invite in invites_abroad {
         outcome = outcome.and(memberships.set(&room, invite).await.map(drop));
     }
-    outcome.map_err(|error| error.with_field("room_id", room.id().as_str()))?;
+    outcome.and(carried).map_err(|error| error.with_field("room_id", room.id().as_str()))?;
     Ok(Response::new(room.id().to_owned()))
 }
 

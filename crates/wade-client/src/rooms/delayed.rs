@@ -23,7 +23,7 @@ use super::{
     scheduler::{Scheduler, draft_of, now},
     send::{self, MessageParts, StateParts},
 };
-use crate::session::Session;
+use crate::{session::Session, suspension};
 
 type Parts = (Scheduler, Rooms);
 
@@ -187,6 +187,9 @@ pub(crate) async fn act(
         Some(in_path) => json!(in_path),
         None => request.json::<Value>()?["action"].clone(),
     };
+    if session.is_suspended && action != "cancel" {
+        return Err(suspension::refusal());
+    }
     let action = serde_json::from_value(action).map_err(MatrixError::invalid_param)?;
     answer(&request, scheduler.act(&session.user_id, &request.path_args()[0], action).await)
 }

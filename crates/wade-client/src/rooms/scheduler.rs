@@ -141,6 +141,9 @@ impl Scheduler {
 
     pub(super) async fn act(&self, user: &UserId, id: &str, action: Action) -> Result<()> {
         let _turn = self.turns.take(id.to_owned()).await;
+        if action != Action::Cancel && self.accounts.is_suspended(user).await? {
+            return Err(suspension::refusal());
+        }
         let event = self.get_own(user, id).await?;
         let too_late = |why| Err(MatrixError::new(StatusCode::CONFLICT, ErrorCode::Unknown, why));
         let outcome: Option<Value> = event.outcome.as_ref().map(|it| json!(it));

@@ -1,23 +1,25 @@
 //! What follows a user into a room that replaces one of theirs: their tags, their push rules, and
 //! whether it is a direct chat. The specification leaves this open, and clients expect it of Synapse.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use ruma::{
-    CanonicalJsonObject, OwnedRoomId, OwnedServerName, RoomId, UserId,
+    CanonicalJsonObject, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, UserId,
     events::{GlobalAccountDataEventType, RoomAccountDataEventType, StateEventType},
     push::{PushCondition, Ruleset},
 };
 use serde_json::{Map, Value};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::{sync::OwnedSemaphorePermit, time::sleep};
 use wade_account_data::{AccountData, Key};
 use wade_federation::Remote;
-use wade_http::Result;
+use wade_http::{MatrixError, Result};
 use wade_push::PushRules;
 use wade_rooms::{Room, Rooms};
-use wade_tasks::{Turns, joined, spawn};
+use wade_tasks::{Backoff, Turns, joined, spawn, spawn_worker};
 
 use super::{Memberships, predecessor, state_content};
+
+const BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_mins(1));
 
 #[derive(Clone)]
 pub(crate) struct Successors {
@@ -50,8 +52,7 @@ impl Successors {
         let (room, user) = (room.to_owned(), user.to_owned());
         joined(spawn(async move {
             memberships.join(&room, &user, via, content).await?;
-            self.carry_over(&user, &room).await;
-            Ok(())
+            self.carry_over(&user, &room).await
         }))
         .await
     }
@@ -59,21 +60,40 @@ impl Successors {
     /// Looks after the joins that a crash or a lost answer cut short.
     pub(crate) async fn follow_late_joins(self, remote: Remote) {
         while let Some(join) = remote.next_late_join().await {
-            self.carry_over(&join.user, &join.room).await;
+            spawn_worker("carrying settings over", self.clone().keep_trying(join.user, join.room));
         }
     }
 
-    /// To be called once `user` has entered the room. That stands, even if this fails.
-    pub(super) async fn carry_over(&self, user: &UserId, new: &RoomId) {
+    /// For when no client is there to be told of a failure.
+    async fn keep_trying(self, user: OwnedUserId, room: OwnedRoomId) {
+        let mut pause = BACKOFF.first;
+        while let Err(error) = self.carry_over(&user, &room).await {
+            tracing::warn!(%room, %user, "{error}");
+            if !error.status().is_server_error() && error.status() != 429 {
+                return;
+            }
+            sleep(pause).await;
+            pause = BACKOFF.after(pause);
+        }
+    }
+
+    /// To be called once `user` has entered the room. That stands, even if this fails, and a
+    /// repeated join does the rest.
+    pub(super) async fn carry_over(&self, user: &UserId, new: &RoomId) -> Result<()> {
         let carried = async {
             let Some(old) = self.replaced_by(new, user).await? else { return Ok(()) };
-            self.carry_tags(user, &old, new).await?;
-            self.carry_direct(user, &old, new).await?;
-            self.carry_push_rules(user, &old, new).await
+            let tags = self.carry_tags(user, &old, new).await;
+            let direct = self.carry_direct(user, &old, new).await;
+            self.carry_push_rules(user, &old, new).await.and(tags).and(direct)
         };
-        if let Err(error) = carried.await {
-            tracing::warn!(room = %new, %user, "settings did not follow into a new room: {error}");
-        }
+        carried.await.map_err(|error| {
+            let why = "The room is joined, but some settings of the old one have not followed";
+            MatrixError::new(
+                error.status(),
+                error.errcode().clone(),
+                format!("{why}: {}", error.message()),
+            )
+        })
     }
 
     /// Any room can claim a predecessor. The claim counts if the user made it, or the old room agrees.

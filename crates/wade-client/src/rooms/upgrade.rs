@@ -92,12 +92,12 @@ pub(crate) async fn upgrade(
         new
     };
     aliases.move_all(old.id(), new.id(), age).await?;
-    successors.carry_over(&user, new.id()).await;
+    let carried = successors.carry_over(&user, new.id()).await;
     for closing in plan.closing {
         send_if_allowed(&old, closing).await?;
     }
     memberships.renew_introduction(new.id(), &user, &introduction).await?;
-    Ok(Response::new(new.id().to_owned()))
+    carried.map(|()| Response::new(new.id().to_owned()))
 }
 
 /// Whoever may replace a room need not be allowed everything else.

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use ruma::{OwnedServerName, ServerName};
 use serde_json::value::RawValue;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use wade_edus::{EduQueue, MAX_EDUS};
+use wade_edus::{Bundle, EduQueue, MAX_EDUS};
 use wade_net::{Error, Transport};
 use wade_resync::cross_check::digests::Digests;
 use wade_rooms::{Disclosed, OutboxIndex, Result, Rooms};
@@ -30,6 +30,9 @@ const WORTH_CHARGING: usize = 32 << 10;
 
 /// For a peer that is busy and does not say for how long.
 const DEFERRAL: Duration = Duration::from_secs(1);
+
+/// A peer may hang on an EDU that was put aside, and all else that it is owed waits meanwhile.
+const EARLIER_EDU_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How many refused events, and how many EDUs, are tried in one go.
 const RETRIED_AT_ONCE: u32 = 32;
@@ -116,8 +119,17 @@ impl Sender {
             }
             self.store.commit(change).await?;
         }
+        let mut tried = HashMap::new();
         for edu in edus {
-            if Transaction::of_edus(&self.origin, &edu).send(&self.transport, peer).await.is_ok() {
+            // The peer may come back at any moment.
+            tried.retain(|_, is_taken| *is_taken);
+            self.send_earlier_edus(peer, &edu, &mut tried).await?;
+            if tried.get(&edu.identity()) == Some(&true)
+                || Transaction::of_edus(&self.origin, &edu)
+                    .send(&self.transport, peer)
+                    .await
+                    .is_ok()
+            {
                 self.edus.remove(peer, &edu).await?;
                 retried = Retried::SomeTaken;
             } else {
@@ -127,10 +139,30 @@ impl Sender {
         Ok(retried)
     }
 
+    async fn send_earlier_edus(
+        &self,
+        peer: &ServerName,
+        bundle: &Bundle,
+        tried: &mut HashMap<String, bool>,
+    ) -> Result<()> {
+        let is_taken = |edu: &Bundle| {
+            let transaction = Transaction::of_edus(&self.origin, edu);
+            async move {
+                let answer = tokio::time::timeout(
+                    EARLIER_EDU_TIMEOUT,
+                    transaction.send(&self.transport, peer),
+                );
+                matches!(answer.await, Ok(Ok(_)))
+            }
+        };
+        Ok(self.edus.offer_earlier(peer, bundle, tried, is_taken).await?)
+    }
+
     async fn send_edus(&self, peer: &ServerName, caution: Option<Caution>) -> Result<Outcome> {
         let most = caution.map_or(MAX_EDUS, |caution| caution.most as usize);
         let bundle = self.edus.next_few(peer, most).await?;
         let count @ 1.. = bundle.edus().len() as u32 else { return Ok(Outcome::Taken) };
+        self.send_earlier_edus(peer, &bundle, &mut HashMap::new()).await?;
         let _memory = self.memory(bundle.edus().map(|edu| edu.json().len()).sum()).await;
         let transaction = Transaction::of_edus(&self.origin, &bundle);
         let outcome = self.attempt(peer, transaction, count, caution).await.err();

@@ -1,24 +1,20 @@
 //! Receipts of users whom a partial state omits, and whom their server may have invented.
 //!
-//! They are shown, since most are true. But a server may name only so many such users, and those whom
+//! They are shown, since most are true. But they count against the room's share of the disk, and those whom
 //! the full state lacks lose their receipts. To delete those takes a while, so they are also left out
 //! of whatever is read.
 
 use std::{
-    collections::{HashMap, HashSet},
-    hash::{BuildHasher, RandomState},
+    collections::HashMap,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
-    time::Duration,
 };
 
 use parking_lot::Mutex;
-use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId};
+use ruma::{OwnedRoomId, RoomId, UserId};
 use wade_graph::{Membership, RoomState, Slot};
-use wade_http::{MatrixError, Result};
-use wade_limits::members::UNCONFIRMED_READERS;
 use wade_rooms::{Room, View};
 use wade_store::{Batch, Store, StreamPosition, receipts::Receipt};
 use wade_tasks::spawn_worker;
@@ -27,40 +23,16 @@ use super::PER_COMMIT;
 
 /// It is set while a room has such receipts, so that a restart does not forget them.
 const FIELD: &str = "has unconfirmed receipts";
-const RETRY_AFTER: Duration = Duration::from_secs(10);
 
 /// Cheap to clone.
 #[derive(Clone)]
 pub(super) struct Unconfirmed {
     store: Store,
     /// A room keeps its entry until the server stops, since a sync may hold receipts that it read
-    /// before they were deleted.
-    rooms: Arc<Mutex<HashMap<OwnedRoomId, Readers>>>,
+    /// before they were deleted. The entry says whether the room is being watched.
+    rooms: Arc<Mutex<HashMap<OwnedRoomId, bool>>>,
     /// Whether `rooms` has those from before the start.
     has_all_rooms: Arc<AtomicBool>,
-}
-
-/// Those of one room.
-#[derive(Default)]
-struct Readers {
-    /// The hashes of their IDs, which are far shorter.
-    by_server: HashMap<OwnedServerName, HashSet<u64>>,
-    hasher: RandomState,
-    is_watched: bool,
-}
-
-impl Readers {
-    /// Says whether they were all within its share.
-    fn add(&mut self, server: &ServerName, users: &[OwnedUserId]) -> bool {
-        let known = self.by_server.entry(server.to_owned()).or_default();
-        for user in users.iter().map(|user| self.hasher.hash_one(user)) {
-            if known.len() >= UNCONFIRMED_READERS && !known.contains(&user) {
-                return false;
-            }
-            known.insert(user);
-        }
-        true
-    }
 }
 
 impl Unconfirmed {
@@ -85,31 +57,22 @@ impl Unconfirmed {
         !self.has_all_rooms.load(SeqCst) || self.rooms.lock().contains_key(room)
     }
 
-    /// Has `batch` note that it has receipts of `users`, or refuses them if their server has too many.
-    pub(super) fn admit(
-        &self,
-        view: &View,
-        users: &[OwnedUserId],
-        batch: &mut Batch,
-    ) -> Result<()> {
-        let Some(server) = users.first().map(|user| user.server_name()) else { return Ok(()) };
+    /// Has `batch` note that it has such receipts.
+    pub(super) fn note(&self, view: &View, batch: &mut Batch) {
+        self.rooms.lock().entry(view.id().to_owned()).or_default();
         batch.set_room_field(view.number(), FIELD, &true);
-        let mut rooms = self.rooms.lock();
-        let readers = rooms.entry(view.id().to_owned()).or_default();
-        let fits = readers.add(server, users);
-        fits.then_some(()).ok_or_else(|| MatrixError::limit_exceeded(RETRY_AFTER))
     }
 
     /// Has the receipts that `room` has by now sifted once it no longer awaits its state.
     pub(super) fn watch(&self, room: Room) {
         let id = room.id().to_owned();
-        if std::mem::replace(&mut self.rooms.lock().entry(id).or_default().is_watched, true) {
+        if std::mem::replace(self.rooms.lock().entry(id).or_default(), true) {
             return;
         }
         let ours = self.clone();
         spawn_worker("unconfirmed receipts", async move {
             room.until(|status| !status.state.is_partial() || !status.is_live()).await;
-            ours.rooms.lock().insert(room.id().to_owned(), Readers::default());
+            ours.rooms.lock().insert(room.id().to_owned(), false);
             if let Err(error) = ours.sift(&room).await {
                 tracing::warn!(room = %room.id(), %error, "receipts stay until the next start");
             }
@@ -129,7 +92,7 @@ impl Unconfirmed {
     }
 }
 
-/// Each name has a share of its own, so a room's receipts may be more than fit in memory. Also gives
+/// A room's receipts may be more than fit in memory. Also gives
 /// where the next page begins.
 fn sift_page(
     view: &View,
@@ -158,26 +121,4 @@ pub(super) fn is_no_member(
     let entry = state.known().get(view, Slot::member(user))?;
     Ok(user.server_name() != view.status().us
         && entry.is_none_or(|it| it.membership == Some(Membership::Ban)))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn servers_that_use_up_their_shares_take_nothing_from_another() {
-        let mut readers = Readers::default();
-        let mut add = |server: &str, count| {
-            let users = (0..count).map(|n| format!("@{n}:{server}").try_into().unwrap());
-            readers.add(server.try_into().unwrap(), &Vec::from_iter(users))
-        };
-
-        for number in 0..10 {
-            assert!(!add(&format!("rogue{number}"), UNCONFIRMED_READERS + 1));
-        }
-
-        assert!(add("honest", UNCONFIRMED_READERS));
-        assert!(!add("honest", UNCONFIRMED_READERS + 1));
-        assert!(add("honest", 1), "a user who was counted may read on");
-    }
 }

@@ -7,7 +7,7 @@ use serde::Deserialize;
 use serde_json::{Map, Value, value::RawValue};
 use wade_graph::{Membership, RoomState, Slot};
 use wade_poll::{Snapshot, Source, UserRoom};
-use wade_rooms::{Display, Result, View};
+use wade_rooms::{Display, LogIndex, Result, View};
 use wade_store::{Store, StreamPosition, change_index::Kind};
 
 use crate::{
@@ -142,22 +142,21 @@ impl Pending {
         let noticed = if is_corrected { view.noticed_from(since)? } else { None };
         let first = reinstated.first().into_iter().chain(&noticed).fold(start, |a, &b| a.min(b));
         let row_at = |at| view.mark(at).map(|mark| mark.map(|it| it.log_end).unwrap_or_default());
-        let rows_of = |it: &EarlierPreferences| {
-            Ok(row_at(it.during.start.max(since))?..row_at(it.during.end.min(now))?)
-        };
-        let earlier_rows = earlier.iter().map(rows_of).collect::<Result<Vec<_>>>()?;
-        'unread: for notification in recipient.unread(view, first, mark, MAX_PER_ROOM)? {
-            let row = notification.log_index;
-            for (then, rows) in earlier.iter().zip(&earlier_rows) {
-                if rows.contains(&row) && !recipient.wanted_event(then, view, row, mark)? {
-                    continue 'unread;
-                }
+        let with_rows = earlier.iter().map(|it| {
+            Ok((row_at(it.during.start.max(since))?..row_at(it.during.end.min(now))?, it))
+        });
+        let earlier = with_rows.collect::<Result<Vec<_>>>()?;
+        let entry_in =
+            |row: LogIndex| view.log(row..row.next(), Direction::Forward, Display::Late, 1);
+        let is_news = |row| match row >= start || reinstated.contains(&row) {
+            true => Ok(true),
+            false => {
+                entry_in(row)?.first().map_or(Ok(false), |it| view.was_withheld(it.event.index))
             }
-            for entry in view.log(row..row.next(), Direction::Forward, Display::Late, 1)? {
+        };
+        for notification in recipient.unread(view, first, mark, MAX_PER_ROOM, &earlier, is_news)? {
+            for entry in entry_in(notification.log_index)? {
                 let was_withheld = view.was_withheld(entry.event.index)?;
-                if row < start && !reinstated.contains(&row) && !was_withheld {
-                    continue;
-                }
                 let event = view.shown(entry.event)?.event;
                 let state = naming_state(view, mark.state, event.sender())?;
                 self.pushes.push(Push {

@@ -95,13 +95,6 @@ known_issues! { lost_targets:
         => "the redacted message is",
 }
 
-known_issues! { outages:
-    an_outage_that_ends_during_a_retry_ends_in_order
-        => "the bridge got [",
-    muted_messages_crowd_out_no_push_after_an_outage
-        => "the question was not pushed",
-}
-
 known_issues! { backlogs:
     a_send_after_a_restart_waits_for_a_plain_peers_backlog
         => "the first send waited for the backlog",
@@ -270,6 +263,7 @@ fixed! { operating:
 }
 
 fixed! { notifications:
+    muted_messages_crowd_out_no_push_after_an_outage,
     a_badge_is_cleared_despite_a_gateways_hiccup,
     a_mention_beside_a_few_kilobytes_of_json_counts,
     a_restart_loses_no_mention_in_a_room_with_many_threads,
@@ -340,6 +334,7 @@ fixed! { clients:
 }
 
 fixed! { bridges:
+    an_outage_that_ends_during_a_retry_ends_in_order,
     a_join_during_a_bridges_outage_keeps_back_no_message,
     a_bridge_is_told_of_a_returning_users_new_device,
     a_bridge_can_count_its_one_time_keys,

@@ -42,6 +42,8 @@ struct Record {
     cannot_parse: Option<&'static str>,
     /// A transaction that has this text causes an internal error.
     throws_on: Option<&'static str>,
+    /// The internal errors end as a transaction comes that has this text.
+    recovers_at: Option<&'static str>,
     /// By their IDs, in the order in which they first came.
     transactions: Vec<(String, Value)>,
     /// Transactions that came again with the same ID and another body.
@@ -52,6 +54,9 @@ impl Record {
     fn take(&mut self, id: String, body: Value) -> StatusCode {
         if self.cannot_parse.is_some_and(|text| body.to_string().contains(text)) {
             return StatusCode::BAD_REQUEST;
+        }
+        if self.recovers_at.is_some_and(|text| body.to_string().contains(text)) {
+            self.throws_on = None;
         }
         if self.throws_on.is_some_and(|text| body.to_string().contains(text)) {
             return StatusCode::INTERNAL_SERVER_ERROR;
@@ -105,6 +110,10 @@ impl Bridge {
 
     pub(crate) fn set_throwing(&self, text: Option<&'static str>) {
         self.record.lock().unwrap().throws_on = text;
+    }
+
+    pub(crate) fn recover_at(&self, text: &'static str) {
+        self.record.lock().unwrap().recovers_at = Some(text);
     }
 
     /// It acknowledges only the first so many transactions.

@@ -131,3 +131,23 @@ async fn it_gets_a_message_that_comes_after_its_senders_next() {
         bridge.receives_event(message.id().as_str()).await;
     }
 }
+
+/// Until it has taken the second, this bridge answers just as one that can never take the first.
+#[tokio::test]
+#[should_panic(expected = "known issue: an event overtakes another at the end of an outage")]
+async fn an_outage_that_ends_just_as_a_later_event_is_tried_ends_in_order() {
+    let scene = Scene::new("").await;
+    let (room, _) = scene.bridged_room().await;
+    scene.bridge.set_throwing(Some("m.room.message"));
+    scene.bridge.recover_at("Second");
+    let first = scene.ada.say(&room, "First").await;
+    has_refused(&scene, 1).await;
+
+    scene.ada.say(&room, "Second").await;
+
+    scene.bridge.receives_event(&first).await;
+    assert!(
+        scene.bridge.messages() == ["First", "Second"],
+        "known issue: an event overtakes another at the end of an outage"
+    );
+}

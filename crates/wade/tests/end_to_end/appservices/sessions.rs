@@ -35,3 +35,26 @@ async fn a_session_that_a_bridge_opens_is_no_admins_and_ends_with_the_bridge() {
     }
     own.get(&account).await.ok();
 }
+
+#[tokio::test]
+async fn a_start_without_a_bridges_registration_loses_none_of_its_keys() {
+    let mut scene = Scene::new("").await;
+    let Scene { server, bot, ada, .. } = &scene;
+    let account = json!({ "type": LOGIN_TYPE, "username": "irc_gus" });
+    let gus = User::from_login(&server.client(), bot.post("/register", account).await);
+    let keys = json!({ "one_time_keys": { "signed_curve25519:1": { "key": "1" } } });
+    gus.post("/keys/upload", keys).await.ok();
+    let room_key = json!({ "messages": { &gus.id: { &gus.device_id: { "text": "key" } } } });
+    ada.put("/sendToDevice/test/1", room_key).await.ok();
+
+    scene.server.set("appservices.registrations", [""; 0]).crash_and_restart().await;
+    let file = scene.bridge.register(&scene.world, "");
+    scene.server.set("appservices.registrations", [file]).crash_and_restart().await;
+
+    gus.get("/account/whoami").await.refused(401, "M_UNKNOWN_TOKEN");
+    let login = json!({ "type": LOGIN_TYPE, "user": "irc_gus", "device_id": gus.device_id });
+    let gus = User::from_login(&scene.server.client(), scene.bot.post("/login", login).await);
+    let sync = gus.sync(None).await;
+    assert_eq!(sync["to_device"]["events"][0]["content"]["text"], "key");
+    assert_eq!(sync["device_one_time_keys_count"]["signed_curve25519"], 1);
+}

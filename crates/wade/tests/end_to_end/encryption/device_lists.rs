@@ -3,12 +3,13 @@
 use futures_util::future::join_all;
 use ruma::api::federation::device::get_devices;
 use serde_json::json;
+use wade_store::{Database, Sqlite};
 
 use super::{
     Syncs, cross_signing::Identity, device_keys, encrypted_room, key_of, push_edu, query,
     upload_device_keys,
 };
-use crate::harness::{Gate, Puppet, Speaks, User, World, texts};
+use crate::harness::{Gate, Puppet, Speaks, User, World, eventually, texts};
 
 /// Does as a client does: asks for the keys each time that it is told of a change.
 async fn learns_key(syncs: &mut Syncs<'_>, about: &User, key: &str) {
@@ -342,4 +343,25 @@ async fn a_new_room_with_the_user_of_a_rebuilt_server_brings_their_new_devices()
         away.lose_everything();
         away.start().await;
     }
+}
+
+#[tokio::test]
+async fn a_change_is_announced_once_the_database_no_longer_fails_on_that() {
+    let world = World::on_sqlite();
+    let (hub, peer) = tokio::join!(world.wade(), Puppet::new(&world));
+    let ada = hub.user("ada").await;
+    peer.join(&encrypted_room(&ada).await, hub.name()).await;
+    let database = Sqlite::open(&hub.data_dir().join(Sqlite::FILE)).unwrap();
+    let run = async |sql| {
+        let attempt = async || database.transaction(&mut |it| it.execute(sql, &[])).ok();
+        eventually("the database is free", attempt).await;
+    };
+    run("CREATE TRIGGER fault BEFORE INSERT ON outgoing_edus BEGIN SELECT RAISE(ABORT, ''); END")
+        .await;
+    upload_device_keys(&ada, "despite the fault").await;
+    hub.logs("cannot be announced").await;
+
+    run("DROP TRIGGER fault").await;
+
+    peer.is_sent_edu_with("despite the fault").await;
 }

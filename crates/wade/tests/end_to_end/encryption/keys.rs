@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tokio::{sync::watch, time::sleep};
 
 use super::{Syncs, claim, device_keys, encrypted_room, key_of, keys_named, upload_device_keys};
-use crate::harness::{Puppet, World};
+use crate::harness::{Puppet, User, World};
 
 #[tokio::test]
 async fn a_device_publishes_its_own_keys_until_it_logs_out() {
@@ -330,4 +330,35 @@ async fn a_small_server_has_room_for_many_devices_in_a_query_about_many_users() 
 async fn a_server_that_hangs_keeps_back_no_large_answer_of_another() {
     let is_heard = is_heard_beside_a_hog(4_000_000).await;
     assert!(is_heard, "a server that hangs keeps back another's large answer");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a member has used up the one-time keys")]
+async fn a_member_that_keeps_claiming_one_time_keys_leaves_the_last_for_other_servers() {
+    let world = World::new();
+    let (home, greedy, modest) = tokio::join!(world.wade(), world.wade(), world.wade());
+    let (ada, eve, bob) = tokio::join!(home.user("ada"), greedy.user("eve"), modest.user("bob"));
+    let room = ada.create_public_room().await;
+    for user in [&eve, &bob] {
+        user.join(&room, home.name()).await;
+    }
+    let key = |name: String| (format!("signed_curve25519:{name}"), json!({ "key": name }));
+    let one_time = Value::from_iter((0..30).map(|n| key(format!("once{n}"))));
+    let fallback = Value::from_iter([key("fallback".into())]);
+    let keys = json!({ "one_time_keys": one_time, "fallback_keys": fallback });
+    ada.post("/keys/upload", keys).await.ok();
+    let wanted = json!({ "one_time_keys": { &ada.id: { &ada.device_id: "signed_curve25519" } } });
+    let claim = async |user: &User| {
+        let answer = user.post("/keys/claim", wanted.clone()).await.ok();
+        answer["one_time_keys"][&ada.id][&ada.device_id].to_string()
+    };
+
+    for _ in 0..31 {
+        assert!(claim(&eve).await.contains("key"));
+    }
+
+    assert!(
+        claim(&bob).await.contains("once"),
+        "known issue: a member has used up the one-time keys"
+    );
 }

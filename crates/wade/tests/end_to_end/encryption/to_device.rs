@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 use wade_limits::{encryption::STRANGERS_WITH_TO_DEVICE_IDS, users};
 
 use super::{Syncs, encrypted_room, push_edu, upload_device_keys};
-use crate::harness::{Answer, PASSWORD, Puppet, Server, User, World, texts};
+use crate::harness::{Answer, PASSWORD, Puppet, Server, User, World, eventually, texts};
 
 async fn send_as(
     from: &User,
@@ -421,4 +421,47 @@ async fn a_sender_over_the_rate_does_not_stop_a_server_that_has_one_queue() {
             "known issue: one user over the rate has a whole transaction refused"
         );
     }
+}
+
+/// A peer whose database is away may still take an empty transaction.
+#[tokio::test]
+async fn messages_stay_in_order_after_a_peer_has_failed_on_all_of_them() {
+    let world = World::new();
+    let (mut server, bob, peer) = with_a_member(&world).await;
+    let send = async |number: usize| {
+        let body =
+            json!({ "messages": { peer.user(): { "*": { "text": format!("zq-{number}") } } } });
+        bob.put(&format!("/sendToDevice/test/{number}"), body).await.ok();
+    };
+    peer.fail_on("zq-", 500);
+    for number in 1..=3 {
+        send(number).await;
+    }
+    let put_aside = || server.log().matches("which is put aside").count();
+    eventually("each has been tried", async || (put_aside() >= 3).then_some(())).await;
+
+    server.kill();
+    peer.come_back();
+    server.start().await;
+    send(4).await;
+
+    let edus = json!(peer.is_sent_edu_with("zq-4").await).to_string();
+    let places = [1, 2, 3, 4].map(|number| edus.find(&format!("zq-{number}")));
+    assert!(places[0].is_some() && places.is_sorted(), "{edus}");
+}
+
+/// An older Synapse repeats such a transaction unchanged, before anything else.
+#[tokio::test]
+#[should_panic(expected = "known issue: a backlog of room keys is refused for its size")]
+async fn a_backlog_of_a_hundred_very_large_edus_is_taken_in_one_transaction() {
+    let world = World::new();
+    let (server, bob, peer) = with_a_member(&world).await;
+    let keys = |id: u32| {
+        direct(&peer, "ada", &id.to_string(), json!({ &bob.id: { "GONE": padded("", 260_000) } }))
+    };
+
+    let status = push_all(&peer, &server, &Vec::from_iter((0..100).map(keys))).await.status;
+
+    assert!(status != 413, "known issue: a backlog of room keys is refused for its size");
+    assert_eq!(status, 200);
 }

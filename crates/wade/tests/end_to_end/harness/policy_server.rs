@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use axum::{Json, Router, extract::State, routing::post};
 use http::StatusCode;
+use parking_lot::Mutex;
 use ruma::serde::Base64;
 use serde_json::{Value, json, value::RawValue};
 use tokio::sync::watch;
@@ -22,6 +23,8 @@ struct Desk {
     /// The ID of each event that it was asked to sign.
     asked: watch::Sender<Vec<String>>,
     is_silent: watch::Sender<bool>,
+    /// The statuses with which it answers its next requests, the last first.
+    failures: Mutex<Vec<StatusCode>>,
 }
 
 impl PolicyServer {
@@ -62,6 +65,10 @@ impl PolicyServer {
         self.desk.asked.borrow().iter().filter(|asked| *asked == event).count()
     }
 
+    pub(crate) fn fail_once(&self, status: u16) {
+        self.desk.failures.lock().push(status.try_into().unwrap());
+    }
+
     /// While it is silent, requests wait.
     pub(crate) fn set_silent(&self, is_silent: bool) {
         self.desk.is_silent.send_replace(is_silent);
@@ -75,6 +82,9 @@ async fn sign(
     let event = Unverified::parse(RoomVersion::V12, &json).unwrap();
     desk.asked.send_modify(|asked| asked.push(event.id().to_string()));
     desk.is_silent.subscribe().wait_for(|is_silent| !is_silent).await.unwrap();
+    if let Some(status) = desk.failures.lock().pop() {
+        return (status, Json(json!({ "errcode": "M_UNKNOWN", "error": "Not now" })));
+    }
     if json.get().contains("spam") {
         let refusal = json!({ "errcode": "M_FORBIDDEN", "error": "That looks like spam" });
         return (StatusCode::BAD_REQUEST, Json(refusal));

@@ -1,11 +1,12 @@
 //! Unwanted invites.
 
+use ruma::{RoomVersionId, api::federation::membership::create_invite::v2 as create_invite};
 use serde_json::json;
 
 use super::wade;
 use crate::{
     harness::{Puppet, Server, User, World, eventually},
-    security::attacker::{Member, event, push},
+    security::attacker::{Member, event, invented_id, push},
 };
 
 async fn invites(user: &User) -> Vec<String> {
@@ -116,6 +117,38 @@ async fn a_crash_loses_neither_an_invite_that_is_held_back_nor_one_that_was_show
     home.crash_and_restart().await;
     is_told_of_the_invite(&ada, &room, &since).await;
 
+    home.crash_and_restart().await;
+    assert_eq!(invites(&ada).await, [room]);
+}
+
+#[tokio::test]
+async fn an_invite_that_keeps_coming_back_is_held_to_the_rate_and_is_not_lost() {
+    let world = World::new();
+    let mut home = Server::new(&world);
+    home.set("limits.rate_limits", true).start().await;
+    let (ada, eves) = tokio::join!(home.user("ada"), Puppet::new(&world));
+    let room = invented_id().replace('$', "!");
+    let member = |membership, cited: &[&str]| {
+        let fields = json!({
+            "type": "m.room.member", "state_key": ada.id, "content": { "membership": membership },
+            "auth_events": cited,
+        });
+        event(&eves, &room, fields)
+    };
+    let (id, pdu) = member("invite", &[]);
+    let (room_id, event_id) = (room.parse().unwrap(), id.parse().unwrap());
+    let first =
+        create_invite::Request::new(room_id, event_id, RoomVersionId::V12, pdu.clone(), Vec::new());
+    eves.ask(home.name(), first).await.ok();
+
+    let mut shown = 0;
+    while !invites(&ada).await.is_empty() {
+        shown += 1;
+        assert!(shown < 20, "every return was shown");
+        push(&eves, home.name(), [member("leave", &[&id]), (id.clone(), pdu.clone())]).await.ok();
+    }
+
+    assert!(shown >= 10);
     home.crash_and_restart().await;
     assert_eq!(invites(&ada).await, [room]);
 }

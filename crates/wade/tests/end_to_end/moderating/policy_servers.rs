@@ -3,7 +3,7 @@ use serde_json::{Value, json, value::to_raw_value};
 use wade_graph::{RoomVersion, Unverified};
 
 use crate::{
-    harness::{PolicyServer, Puppet, World, texts},
+    harness::{PolicyServer, Puppet, World, eventually, texts},
     joining::{Pen, converge, is_partial, pdu, promote, public_room, push, scroll_back},
 };
 
@@ -190,4 +190,24 @@ async fn history_lacks_what_the_policy_server_refuses_and_it_is_shown_nothing_ol
     bob.event(&room, spam.id().as_str()).await.refused(404, "M_NOT_FOUND");
     assert_eq!(scroll_back(&bob, &room).await, ["We need a spam filter", "Honest"]);
     assert_eq!(policy.times_asked(&older), 0);
+}
+
+#[tokio::test]
+async fn a_new_name_arrives_though_the_policy_server_at_first_gives_no_verdict() {
+    let world = World::new();
+    let (hub, policy) = tokio::join!(world.wade(), PolicyServer::new(&world));
+    let (ada, room) = public_room(&hub).await;
+    policy.take_charge_of(&room, &ada).await;
+    let (path, member) =
+        (format!("/profile/{}/displayname", ada.id), format!("m.room.member/{}", ada.id));
+
+    for status in [429, 503, 401, 404] {
+        let name = format!("Ada {status}");
+        policy.fail_once(status);
+        ada.put(&path, json!({ "displayname": name })).await.ok();
+
+        let has_it =
+            async || (ada.content(&room, &member).await.text("displayname") == name).then_some(());
+        eventually(&format!("the room has {name}"), has_it).await;
+    }
 }

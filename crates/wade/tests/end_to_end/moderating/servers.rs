@@ -4,7 +4,7 @@ use serde_json::json;
 
 use crate::{
     appservices::bridge::{AS_TOKEN, Bridge},
-    harness::{Puppet, Server, World},
+    harness::{Puppet, Server, World, eventually},
     joining::{converge, has_membership},
     media::{download, download_path, upload},
 };
@@ -117,4 +117,37 @@ async fn a_bridge_is_sent_a_denied_servers_changes_of_state_and_not_its_messages
 
     bridge.receives("events", |it| it["content"]["membership"] == "leave").await;
     assert_eq!(bridge.messages(), ["She has gone"]);
+}
+
+#[tokio::test]
+async fn with_a_notary_a_denied_servers_changes_of_state_count_in_our_own_room_under_any_key() {
+    let world = World::new();
+    let (friend, mut denied) =
+        tokio::join!(world.wade(), Server::new(&world).on_another_host().started());
+    let mut home = Server::new(&world);
+    home.set("federation.denied_servers", ["localhost"])
+        .set("federation.notaries", [friend.name()]);
+    home.start().await;
+    let (ada, bob, cy) = tokio::join!(home.user("ada"), friend.user("bob"), denied.user("cy"));
+    let room = ada.create_public_room().await;
+    bob.join(&room, home.name()).await;
+    bob.state(&room).await;
+    let spreads = async |membership: &str| {
+        for user in [&bob, &ada] {
+            let has_it = async || {
+                let member = user.content(&room, &format!("m.room.member/{}", cy.id)).await;
+                (member.body["membership"] == membership).then_some(())
+            };
+            eventually(&format!("{} has the {membership}", user.id), has_it).await;
+            user.say(&room, "Noted").await;
+        }
+    };
+
+    cy.join(&room, friend.name()).await;
+    spreads("join").await;
+    denied.stop().await;
+    super::wade(&denied, "rotate-key").await;
+    denied.start().await;
+    cy.leave(&room).await;
+    spreads("leave").await;
 }

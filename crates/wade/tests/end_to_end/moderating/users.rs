@@ -1,4 +1,7 @@
+use axum::{Json, Router, routing::get};
+use http::StatusCode;
 use serde_json::json;
+use tokio::net::TcpListener;
 
 use super::{last_word, line_with, log_in, sees_leave, try_wade, wade};
 use crate::{
@@ -218,4 +221,19 @@ async fn a_new_user_is_joined_to_the_first_rooms_despite_a_crash_but_not_to_one_
         (rooms().await == json!([far])).then_some(())
     })
     .await;
+}
+
+/// The request that creates an account would replace the password of one that exists.
+#[tokio::test]
+async fn no_account_is_created_unless_the_server_has_said_that_there_is_none() {
+    let mut server = World::new().wade().await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    server.set("client.listen", listener.local_addr().unwrap());
+    let failure = (StatusCode::SERVICE_UNAVAILABLE, Json(json!({ "error": "No database" })));
+    let routes = Router::new().route(&format!("{USERS}/{{id}}"), get(failure).put(Json(json!({}))));
+    tokio::spawn(axum::serve(listener, routes).into_future());
+
+    let complaint = try_wade(&server, "users create ada").await.unwrap_err();
+
+    assert!(complaint.contains("No database"), "{complaint}");
 }

@@ -206,3 +206,13 @@ async fn a_message_is_searched_for_the_name_that_its_reader_had_then() {
         scene.server.crash_and_restart().await;
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an old unread message is not counted")]
+async fn a_plain_message_stays_unread_behind_ten_thousand_later_events() {
+    let scene @ Scene { room, ada, bob, .. } = &Scene::new().await;
+    ada.say(room, "The gate is stuck").await;
+    ten_thousand_notices(scene).await;
+
+    assert!(unread(bob, room).await == [1, 0], "known issue: an old unread message is not counted");
+}

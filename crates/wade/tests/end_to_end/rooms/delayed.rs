@@ -189,3 +189,27 @@ async fn a_transaction_id_lasts_as_long_as_its_device_and_is_free_for_a_later_on
     }
     assert_eq!(bob.history(&room).await, ["Alarm", "Alarm"]);
 }
+
+#[tokio::test]
+async fn a_suspended_user_cancels_a_delayed_event_in_every_form_and_sends_none() {
+    let (server, ada, _, room) = scene().await;
+    let unstable = "/_matrix/client/unstable/org.matrix.msc4140/delayed_events";
+    let mut ids = Vec::new();
+    for text in ["stable", "path", "body"] {
+        ids.push(schedule(&ada, &room, text, HOUR).await.text("delay_id"));
+    }
+    let operator = server.client().with_token(&server.operator_token());
+    let suspend = format!("/_synapse/admin/v1/suspend/{}", ada.id);
+    operator.put(&suspend, json!({ "suspend": true })).await.ok();
+
+    for (action, status) in [("send", 403), ("restart", 403), ("cancel", 200)] {
+        for path in [
+            format!("{DELAYED}/{}/{action}", ids[0]),
+            format!("{unstable}/{}/{action}", ids[1]),
+            format!("{unstable}/{}", ids[2]),
+        ] {
+            assert_eq!(ada.post(&path, json!({ "action": action })).await.status, status, "{path}");
+        }
+    }
+    assert_eq!(ada.get(unstable).await.ok()["delayed_events"], json!([]));
+}

@@ -1,6 +1,7 @@
 //! Old room versions, and replacing a room by a newer one.
 
 use serde_json::{Value, json};
+use wade_store::{Database, Sqlite};
 
 use crate::harness::{User, World, escape, eventually, texts};
 
@@ -156,4 +157,38 @@ async fn our_alias_and_directory_follow_an_upgrade_elsewhere_whether_we_join_bef
         assert_eq!(bob.get(&entry(&new)).await.text("visibility"), "public");
         assert_eq!(bob.get(&entry(&old)).await.text("visibility"), "private");
     }
+}
+
+/// A trigger makes the database fail on a room's account data.
+#[tokio::test]
+async fn a_join_whose_settings_cannot_follow_says_so_and_a_repeat_brings_them() {
+    let mut hub = World::on_sqlite().wade().await;
+    let (ada, bob) = (hub.user("ada").await, hub.user("bob").await);
+    let old = ada.create_public_room().await;
+    bob.join(&old, hub.name()).await;
+    let tags = |room: &str| format!("/user/{}/rooms/{room}/tags", bob.id);
+    let rule = |room: &str| format!("/pushrules/global/room/{room}");
+    bob.put(&format!("{}/m.favourite", tags(&old)), json!({})).await.ok();
+    bob.put(&rule(&old), json!({ "actions": [] })).await.ok();
+    let (new, via) = (upgrade(&ada, &old, "12").await, hub.name().to_owned());
+    let mut restart_after = async |sql| {
+        hub.kill();
+        let database = Sqlite::open(&hub.data_dir().join(Sqlite::FILE)).unwrap();
+        database.transaction(&mut |it| it.execute(sql, &[])).unwrap();
+        drop(database);
+        hub.start().await;
+    };
+    restart_after(
+        "CREATE TRIGGER fault BEFORE INSERT ON account_data WHEN NEW.room_id LIKE '!%'
+         BEGIN SELECT RAISE(ABORT, 'fault'); END",
+    )
+    .await;
+
+    let answer = bob.try_join(&new, &via).await.body;
+    assert!(answer["error"].to_string().contains("have not followed"), "{answer}");
+    bob.get(&rule(&new)).await.ok();
+
+    restart_after("DROP TRIGGER fault").await;
+    bob.join(&new, &via).await;
+    assert_eq!(bob.get(&tags(&new)).await.ok()["tags"], json!({ "m.favourite": {} }));
 }

@@ -115,3 +115,21 @@ async fn an_admin_is_told_that_external_ids_cannot_be_set() {
     operator.put(&path, link).await.refused(400, "M_INVALID_PARAM");
     operator.put(&path, json!({ "external_ids": [] })).await.ok();
 }
+
+#[tokio::test]
+async fn a_claim_of_an_odd_type_in_the_user_info_keeps_nobody_out() {
+    let setup = Setup::start(json!({})).await;
+    let odd = json!({ "name": "Ada L.", "locale": { "language": "en" }, "picture": [], "address": "Weir" });
+    let link = setup.sign_on(CLIENT, json!({ "userinfo": odd })).await.location();
+    let ada = User::from_login(&setup.server.client(), setup.redeem(&link).await);
+    assert_eq!(ada.get(&format!("/profile/{}", ada.id)).await.text("displayname"), "Ada L.");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a claim that we do not use spoils an ID token")]
+async fn a_claim_of_an_odd_type_in_the_id_token_keeps_nobody_out() {
+    let setup = Setup::start(json!({})).await;
+    let page = setup.sign_on(CLIENT, json!({ "locale": { "language": "en" } })).await;
+    assert!(page.0.status() != 502, "known issue: a claim that we do not use spoils an ID token");
+    setup.redeem(&page.location()).await.ok();
+}

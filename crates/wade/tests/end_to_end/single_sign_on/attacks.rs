@@ -59,6 +59,7 @@ async fn an_id_token_counts_only_from_our_provider_for_us_and_for_this_login() {
         json!({ "nonce": null }),
         json!({ "exp": 1000 }),
         json!({ "sub": "" }),
+        json!({ "userinfo": { "sub": "another" } }),
     ];
     for claims in wrong {
         setup.sign_on(CLIENT, claims).await.refused(502, UNCONFIRMED);

@@ -5,6 +5,7 @@ use axum::{
     routing::{get, post},
 };
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
+use http::{HeaderMap, header::AUTHORIZATION};
 use ruma::{
     SecondsSinceUnixEpoch,
     signatures::{Ed25519KeyPair, KeyPair},
@@ -28,6 +29,7 @@ impl Provider {
             "issuer": issuer,
             "authorization_endpoint": format!("{issuer}/authorize"),
             "token_endpoint": format!("{issuer}/token"),
+            "userinfo_endpoint": format!("{issuer}/userinfo"),
             "jwks_uri": format!("{issuer}/keys"),
             "response_types_supported": ["code"],
             "subject_types_supported": ["public"],
@@ -37,11 +39,20 @@ impl Provider {
         // A code is the very ID token for which it is exchanged.
         let token = async |form: String| {
             let id_token = parameter(&format!("form:?{form}"), "code");
-            Json(json!({ "token_type": "Bearer", "access_token": "unused", "id_token": id_token }))
+            Json(json!({ "token_type": "Bearer", "access_token": id_token, "id_token": id_token }))
+        };
+        // So is an access token, whose claim `userinfo` says what else there is to tell.
+        let user_info = async |headers: HeaderMap| {
+            let payload = headers[AUTHORIZATION].to_str().unwrap().split('.').nth(1).unwrap();
+            let claims: Value = serde_json::from_slice(&BASE64.decode(payload).unwrap()).unwrap();
+            let mut more = claims["userinfo"].as_object().cloned().unwrap_or_default();
+            more.entry("sub").or_insert(claims["sub"].clone());
+            Json(more)
         };
         let router = Router::new()
             .route("/.well-known/openid-configuration", get(Json(metadata)))
             .route("/keys", get(Json(keys)))
+            .route("/userinfo", get(user_info))
             .route("/token", post(token));
         tokio::spawn(axum::serve(listener, router).into_future());
         Self { issuer, key }
