@@ -5,6 +5,7 @@ use ruma::{DeviceId, OwnedDeviceId, OwnedUserId, UserId};
 use crate::{
     Batch, Result, Store,
     change_index::Kind,
+    ledger::Entry,
     value::{column_type, params},
 };
 
@@ -179,6 +180,7 @@ impl Batch {
         now: u64,
         address: Option<String>,
     ) {
+        self.entries.push(Entry::LoggedIn(user.to_owned(), device.to_owned()));
         let (refresh, expiry) = tokens.refresh.unzip();
         let sql = "DELETE FROM appservice_sessions WHERE user_id = ?1 AND device_id = ?2";
         self.push(sql, params![user, device]);
@@ -205,6 +207,15 @@ impl Batch {
                 refresh,
                 tokens.family
             ],
+        );
+    }
+
+    /// A soft logout: the device stays, and no token opens it.
+    pub(crate) fn end_tokens_of(&mut self, user: &UserId, device: &DeviceId) {
+        self.push(
+            "UPDATE devices SET token_hash = ?3, refresh_hash = NULL, previous_refresh_hash = NULL
+             WHERE user_id = ?1 AND device_id = ?2",
+            params![user, device, TokenHash(rand::random())],
         );
     }
 
@@ -257,6 +268,7 @@ impl Batch {
 
     /// Also removes the device's keys, and the messages that wait for it.
     pub fn remove_device(&mut self, user: &UserId, device: &DeviceId) {
+        self.entries.push(Entry::LoggedOut(user.to_owned(), device.to_owned()));
         self.touch((user, device), Kind::OneTimeKeys);
         self.touch((user, device), Kind::ToDevice);
         self.remove_what_a_session_began(user, device);
