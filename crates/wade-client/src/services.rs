@@ -156,7 +156,7 @@ impl Services {
             aliases: aliases.clone(),
         };
         wade_tasks::spawn_service("following upgrades", upgrades.follow());
-        let successors = Successors::new(rooms.clone(), account_data.clone());
+        let successors = Successors::new(store.clone(), rooms.clone(), account_data.clone());
         let late_joins = successors.clone().follow_late_joins(remote.clone());
         wade_tasks::spawn_service("following late joins", late_joins);
         let sessions = Sessions::new(

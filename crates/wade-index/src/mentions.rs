@@ -138,7 +138,7 @@ impl Names {
 }
 
 /// Those of our users' `events` that show that their sender has read what came before. A change of
-/// profile, a moderator's redaction and a message that was scheduled say nothing of that.
+/// profile, a moderator's redaction, a live location and a message that was scheduled say nothing of that.
 pub fn speech_among<'e>(
     view: &View,
     events: impl Iterator<Item = &'e Event>,
@@ -147,6 +147,7 @@ pub fn speech_among<'e>(
         event.sender().server_name() == view.status().us
             && event.slot().is_none()
             && *event.kind() != TimelineEventType::RoomRedaction
+            && !may_be_a_beacon(event)
     });
     let mut speech = BTreeSet::from_iter(messages.map(|event| event.index));
     if !speech.is_empty() {
@@ -156,6 +157,16 @@ pub fn speech_among<'e>(
         });
     }
     Ok(speech)
+}
+
+fn may_be_a_beacon(event: &Event) -> bool {
+    match event.type_name() {
+        "m.beacon" | "org.matrix.msc3672.beacon" => true,
+        "m.room.encrypted" => event
+            .content_as::<Value>()
+            .is_some_and(|it| it["m.relates_to"]["rel_type"] == "m.reference"),
+        _ => false,
+    }
 }
 
 fn speech_of(user: &UserId) -> String {

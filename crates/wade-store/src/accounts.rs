@@ -242,6 +242,7 @@ impl Batch {
              WHERE user_id = ?1",
             "DELETE FROM account_data WHERE user_id = ?1",
             "DELETE FROM backed_up_keys WHERE user_id = ?1",
+            "DELETE FROM carried_settings WHERE user_id = ?1",
             "DELETE FROM delayed_events WHERE user_id = ?1",
             "DELETE FROM earlier_push_settings WHERE user_id = ?1",
             "DELETE FROM emails WHERE user_id = ?1",

@@ -15,6 +15,7 @@ pub mod aliases;
 pub mod appservices;
 mod batch;
 mod blocked_rooms;
+mod carried_settings;
 pub mod change_index;
 mod checked_rooms;
 mod commit;

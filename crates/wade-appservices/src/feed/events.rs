@@ -30,6 +30,8 @@ const PAGE: usize = 100;
 const REPEATED_INVITES: usize = OUTSIDE_PER_ROUND as usize;
 /// The invites and knocks from outside a room's graph that one round takes.
 pub(super) const OUTSIDE_PER_ROUND: u32 = 100;
+/// How many of the member events that led to an exit are recognized.
+const MAX_STEPS_OUTSIDE: usize = 16;
 pub(super) const INVITE_ROOM_STATE: &str = "invite_room_state";
 const CLIENT_FIELDS: [&str; 5] = ["type", "state_key", "sender", "content", "origin_server_ts"];
 
@@ -89,6 +91,7 @@ impl<'a> Window<'a> {
                 || interest.by_members(view, state, log_index)?)
                 && view.is_for_clients(&event)?
                 && !self.is_outdated(&event)?
+                && !self.has_ended_outside(&event)?
             {
                 self.add(event, state, step)?;
             }
@@ -175,6 +178,22 @@ impl<'a> Window<'a> {
         let standing = self.end.state.known().get(&self.view, slot)?;
         Ok(standing.is_none_or(|it| it.event != event.index)
             && self.view.live_entry(event.index)?.is_none())
+    }
+
+    /// Whether `event` is no longer its user's, and is or led to an exit that came from outside the
+    /// room's graph before this window. A rejoin gives such events rows.
+    fn has_ended_outside(&self, event: &Event) -> Result<bool> {
+        let Some(user) = event.target().filter(|it| self.appservice.has_user(it)) else {
+            return Ok(false);
+        };
+        let record = self.view.membership(user)?;
+        let record = record.filter(|it| it.event_id.as_deref() != Some(event.id()));
+        let exit = record.and_then(|record| record.outside_exit);
+        let exit = exit.filter(|(_, position)| *position <= self.positions.start);
+        let Some(exit) = exit.map(|(id, _)| self.view.find(&id)).transpose()?.flatten() else {
+            return Ok(false);
+        };
+        Ok(self.view.member_line(exit, MAX_STEPS_OUTSIDE)?.iter().any(|it| it.index == event.index))
     }
 
     /// Names the events that were withdrawn, and returns the state events that stand in their place.

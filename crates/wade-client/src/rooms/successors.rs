@@ -12,9 +12,11 @@ use serde_json::{Map, Value};
 use tokio::{sync::OwnedSemaphorePermit, time::sleep};
 use wade_account_data::{AccountData, Key};
 use wade_federation::Remote;
+use wade_graph::Membership;
 use wade_http::{MatrixError, Result};
 use wade_push::PushRules;
 use wade_rooms::{Room, Rooms};
+use wade_store::{Batch, Store};
 use wade_tasks::{Backoff, Turns, joined, spawn, spawn_worker};
 
 use super::{Memberships, predecessor, state_content};
@@ -23,14 +25,15 @@ const BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_min
 
 #[derive(Clone)]
 pub(crate) struct Successors {
+    store: Store,
     rooms: Rooms,
     account_data: AccountData,
     upgrading: Arc<Turns<OwnedRoomId>>,
 }
 
 impl Successors {
-    pub(crate) fn new(rooms: Rooms, account_data: AccountData) -> Self {
-        Self { rooms, account_data, upgrading: Turns::new(1).into() }
+    pub(crate) fn new(store: Store, rooms: Rooms, account_data: AccountData) -> Self {
+        Self { store, rooms, account_data, upgrading: Turns::new(1).into() }
     }
 
     /// The room that has replaced `old`, if one of our users is in it. No other upgrade of `old`
@@ -51,10 +54,22 @@ impl Successors {
     ) -> Result<()> {
         let (room, user) = (room.to_owned(), user.to_owned());
         joined(spawn(async move {
+            let is_repeat = self.has_moved_in(user.clone(), room.clone()).await?;
             memberships.join(&room, &user, via, content).await?;
-            self.carry_over(&user, &room).await
+            if is_repeat { Ok(()) } else { self.carry_over(&user, &room).await }
         }))
         .await
+    }
+
+    /// Whether the user is in the room with their settings, which they may have changed since.
+    async fn has_moved_in(&self, user: OwnedUserId, room: OwnedRoomId) -> Result<bool> {
+        let read = move |store: &Store| {
+            Ok(store.has_carried_settings(&user, &room)?
+                && store
+                    .membership(&user, &room)?
+                    .is_some_and(|it| it.membership == Membership::Join))
+        };
+        self.store.read(read).await
     }
 
     /// Looks after the joins that a crash or a lost answer cut short.
@@ -84,9 +99,12 @@ impl Successors {
             let Some(old) = self.replaced_by(new, user).await? else { return Ok(()) };
             let tags = self.carry_tags(user, &old, new).await;
             let direct = self.carry_direct(user, &old, new).await;
-            self.carry_push_rules(user, &old, new).await.and(tags).and(direct)
+            self.carry_push_rules(user, &old, new).await.and(tags).and(direct)?;
+            let mut batch = Batch::default();
+            batch.add_carried_settings(user, new);
+            Ok(self.store.commit(batch).await.map(drop)?)
         };
-        carried.await.map_err(|error| {
+        carried.await.map_err(|error: MatrixError| {
             let why = "The room is joined, but some settings of the old one have not followed";
             MatrixError::new(
                 error.status(),

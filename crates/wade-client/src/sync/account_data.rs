@@ -51,6 +51,13 @@ impl AccountDataUpdate {
         }
     }
 
+    /// Whether it has something by which unread events are counted.
+    pub(super) fn changes_counts(&self) -> bool {
+        self.global
+            .iter()
+            .any(|it| matches!(&*it.event_type, "m.push_rules" | "m.ignored_user_list"))
+    }
+
     pub(super) fn rooms(&self) -> impl Iterator<Item = &OwnedRoomId> {
         self.by_room.keys()
     }

@@ -108,6 +108,9 @@ impl<'a> Answer<'a> {
         let Self { ask, snapshot: Snapshot { rooms, changed, .. }, .. } = *self;
         let mut ids = BTreeSet::from_iter(changed.rooms.keys());
         ids.extend(self.account_data.rooms().chain(self.receipts.rooms()));
+        if self.account_data.changes_counts() {
+            ids.extend(rooms.by_id.iter().filter(|(_, room)| room.is_joined()).map(|(id, _)| id));
+        }
         let owed_after = ask.unsent.memberships_after;
         if ask.full_state || changed.user.has(Kind::Memberships) || owed_after.is_some() {
             let since = owed_after.or(ask.position());
@@ -147,7 +150,8 @@ impl<'a> Answer<'a> {
         receipts.retain(|receipt| !self.ignored.contains(&receipt.user_id));
         let receipts =
             self.sources.receipts.without_invented(receipts, self.snapshot.now.position)?;
-        let has_new_counts = receipts.iter().any(|receipt| receipt.user_id == *user);
+        let has_new_counts = self.account_data.changes_counts()
+            || receipts.iter().any(|receipt| receipt.user_id == *user);
         let changed = self.snapshot.changed.in_room(id);
         let typing = typing::event(&self.sources.typing, id, changed, is_new, &self.ignored);
         let ephemeral =

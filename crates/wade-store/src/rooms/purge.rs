@@ -34,6 +34,7 @@ const BY_ID: &[&str] = &[
     "DELETE FROM network_rooms WHERE room_id = ?1",
     "DELETE FROM notice_rooms WHERE room_id = ?1",
     "DELETE FROM parked WHERE room_id = ?1",
+    "DELETE FROM carried_settings WHERE room_id = ?1",
     "DELETE FROM followed_upgrades WHERE room_id = ?1 OR successor = ?1",
     "DELETE FROM published_rooms WHERE room_id = ?1",
     "DELETE FROM receipts WHERE room_id = ?1",

@@ -263,6 +263,8 @@ fixed! { operating:
 }
 
 fixed! { notifications:
+    unmuting_leaves_all_devices_with_one_count,
+    a_live_location_marks_no_mention_as_read,
     muted_messages_crowd_out_no_push_after_an_outage,
     a_badge_is_cleared_despite_a_gateways_hiccup,
     a_mention_beside_a_few_kilobytes_of_json_counts,
@@ -310,6 +312,7 @@ fixed! { encryption:
 }
 
 fixed! { clients:
+    a_repeated_join_does_not_mute_an_upgraded_room_again,
     a_preview_names_no_image_that_the_cache_has_dropped,
     presence_denies_no_shared_room_during_partial_state,
     a_restart_leaves_nobody_online_for_good,
@@ -334,6 +337,7 @@ fixed! { clients:
 }
 
 fixed! { bridges:
+    a_rejoin_sends_a_bridge_no_old_ban_again,
     an_outage_that_ends_during_a_retry_ends_in_order,
     a_join_during_a_bridges_outage_keeps_back_no_message,
     a_bridge_is_told_of_a_returning_users_new_device,

@@ -26,6 +26,7 @@ use super::{
 use crate::{
     reading::{ClientEvent, Scan, Token, Viewer},
     sync::{
+        account_data::AccountDataUpdate,
         ask::Ask,
         response::{Events, Extras, RawFields, RoomEntry, StateEvents, TimelineEvent, Withdrawn},
         sent_members::SentInRoom,
@@ -143,8 +144,9 @@ pub(super) fn results(
     selected: &BTreeMap<&RoomId, Selected>,
     connection: &mut Connection,
 ) -> Result<BTreeMap<OwnedRoomId, RoomResult>> {
-    let read = newly_read(context)?;
-    let visits = selected.values().filter_map(|room| Visit::of(room, context, connection, &read));
+    let recounted = recounted(context)?;
+    let visits =
+        selected.values().filter_map(|room| Visit::of(room, context, connection, &recounted));
     let visited =
         context.store.map_in_parallel(visits, |visit| visit.result(context, connection))?;
     let told = BTreeSet::from_iter(visited.iter().flatten().map(|room| &*room.id));
@@ -170,10 +172,18 @@ pub(super) fn results(
     })
 }
 
-/// The rooms whose counts the user's own receipts have changed.
-fn newly_read(context: &Context) -> Result<BTreeSet<OwnedRoomId>> {
+/// The rooms whose counts the user's own receipts or settings may have changed.
+fn recounted(context: &Context) -> Result<BTreeSet<OwnedRoomId>> {
     let since = context.since.filter(|_| context.snapshot.changed.user.has(Kind::Receipts));
     let user = &context.request.session.user_id;
+    let (pos, snapshot) = (context.since.map(|since| since.position), context.snapshot);
+    if pos.is_some()
+        && AccountDataUpdate::read(context.store, user, pos, snapshot.changed.user)?
+            .changes_counts()
+    {
+        let joined = snapshot.rooms.by_id.iter().filter(|(_, room)| room.is_joined());
+        return Ok(joined.map(|(id, _)| id.clone()).collect());
+    }
     let receipts =
         since.map(|since| context.store.receipts_of(user, since.position)).transpose()?;
     Ok(receipts.into_iter().flatten().map(|receipt| receipt.room_id).collect())
@@ -240,7 +250,7 @@ impl<'v> Visit<'v> {
         selected: &'v Selected,
         context: &Context,
         connection: &Connection,
-        newly_read: &BTreeSet<OwnedRoomId>,
+        recounted: &BTreeSet<OwnedRoomId>,
     ) -> Option<Self> {
         let (record, wanted) = (&selected.room.record, &selected.wanted);
         let (id, sent) = (&record.room_id, connection.rooms.get(&record.room_id));
@@ -254,7 +264,7 @@ impl<'v> Visit<'v> {
         let wants_more_events = sent.is_some_and(|it| it.timeline_limit < wanted.timeline_limit)
             && record.membership == Membership::Join
             && !is_gone;
-        let has_new_counts = newly_read.contains(id) || sent.is_some_and(|it| it.until.is_some());
+        let has_new_counts = recounted.contains(id) || sent.is_some_and(|it| it.until.is_some());
         let owed_after = sent.and_then(|sent| sent.owed_after);
         let has_changed = owed_after.or(since).is_none_or(|since| record.position > since)
             || context.snapshot.changed.in_room(id).has(Kind::Events);

@@ -216,3 +216,20 @@ async fn a_plain_message_stays_unread_behind_ten_thousand_later_events() {
 
     assert!(unread(bob, room).await == [1, 0], "known issue: an old unread message is not counted");
 }
+
+#[tokio::test]
+async fn a_sliding_sync_is_given_the_counts_that_a_new_rule_has_changed() {
+    let Scene { room, ada, bob, .. } = &Scene::new().await;
+    ada.say(room, "Chatter").await;
+    let sync = async |query: &str| {
+        let path = format!("/_matrix/client/unstable/org.matrix.simplified_msc3575/sync{query}");
+        bob.post(&path, json!({ "room_subscriptions": { room: {} } })).await.ok()
+    };
+    let first = sync("").await;
+    assert_eq!(first["rooms"][room]["notification_count"], 1);
+
+    bob.put(&format!("/pushrules/global/room/{room}"), json!({ "actions": [] })).await.ok();
+
+    let next = sync(&format!("?pos={}", first["pos"].as_str().unwrap())).await;
+    assert_eq!(next["rooms"][room]["notification_count"], 0);
+}
