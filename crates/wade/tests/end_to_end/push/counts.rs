@@ -206,3 +206,30 @@ async fn a_message_is_searched_for_the_name_that_its_reader_had_then() {
         scene.server.crash_and_restart().await;
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an old unread message is not counted")]
+async fn a_plain_message_stays_unread_behind_ten_thousand_later_events() {
+    let scene @ Scene { room, ada, bob, .. } = &Scene::new().await;
+    ada.say(room, "The gate is stuck").await;
+    ten_thousand_notices(scene).await;
+
+    assert!(unread(bob, room).await == [1, 0], "known issue: an old unread message is not counted");
+}
+
+#[tokio::test]
+async fn a_sliding_sync_is_given_the_counts_that_a_new_rule_has_changed() {
+    let Scene { room, ada, bob, .. } = &Scene::new().await;
+    ada.say(room, "Chatter").await;
+    let sync = async |query: &str| {
+        let path = format!("/_matrix/client/unstable/org.matrix.simplified_msc3575/sync{query}");
+        bob.post(&path, json!({ "room_subscriptions": { room: {} } })).await.ok()
+    };
+    let first = sync("").await;
+    assert_eq!(first["rooms"][room]["notification_count"], 1);
+
+    bob.put(&format!("/pushrules/global/room/{room}"), json!({ "actions": [] })).await.ok();
+
+    let next = sync(&format!("?pos={}", first["pos"].as_str().unwrap())).await;
+    assert_eq!(next["rooms"][room]["notification_count"], 0);
+}
