@@ -6,6 +6,6 @@
 
 **The cause.** It asked only whether its commits were gone.
 
-**The fix.** Neither it nor a standby reports a loss if a later run has noted a restore.
+**The fix.** Neither it nor a standby reports a loss if a later run has noted a restore. A standby dates what it sees by its question. At first it went by the answer, which a pause can hold up.
 
-**Test.** The story `a_process_that_wakes_late_reports_no_old_loss_again`.
+**Test.** The story `a_process_that_wakes_late_reports_no_old_loss_again`, and `a_standby_that_wakes_late_reports_no_old_loss_again`.

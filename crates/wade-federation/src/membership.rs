@@ -12,6 +12,7 @@ mod knock;
 mod leave;
 mod left_out_branches;
 mod lost;
+mod lost_joins;
 mod lost_settings;
 mod membership_at_peer;
 mod omitted;

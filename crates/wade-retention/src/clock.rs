@@ -96,3 +96,24 @@ fn date() -> u64 {
 fn milliseconds(time: Duration) -> u64 {
     time.as_millis().try_into().unwrap_or(u64::MAX)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    #[should_panic(expected = "known issue: the time across a reboot is not counted")]
+    async fn an_age_counts_the_time_for_which_the_machine_was_off() {
+        let folder = tempfile::tempdir().unwrap();
+        let (store, mut batch) = (Store::open_in(folder.path()).unwrap(), Batch::default());
+        let then = date() - milliseconds(Duration::from_hours(2));
+        let uptime = Some(Uptime { boot: "an earlier one".to_owned(), ms: 0 });
+        batch.record_time(then, then);
+        batch.set_clock_reading(ClockReading { counted: then, uptime });
+        store.commit(batch).await.unwrap();
+
+        let clock = Clock::resume(store).await.unwrap();
+        let cutoff = clock.cutoff(Duration::from_hours(1)).await.unwrap();
+        assert!(cutoff.is_some(), "known issue: the time across a reboot is not counted");
+    }
+}

@@ -109,6 +109,7 @@ impl Store {
 
 impl Batch {
     pub fn begin_join(&mut self, BegunJoin { room, user, via, content }: BegunJoin) {
+        via.iter().take(3).for_each(|peer| self.note_peer(&room, peer));
         self.push_at_position(
             "INSERT INTO begun_joins VALUES (?1, ?2, ?3, ?4, ?5)
              ON CONFLICT (room_id, user_id) DO UPDATE SET

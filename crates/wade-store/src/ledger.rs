@@ -1,10 +1,10 @@
-//! What a restore must not undo, noted outside the database: which names are taken, and which sessions,
-//! passwords, rights and delayed events have ended.
+//! What a restore must not undo, noted outside the database: which names are taken, which rooms our users
+//! are in, and which sessions, passwords, rights and delayed events have ended.
 //!
 //! Each database has a file of its own in the ledger's folder, with a line of JSON for each entry.
 
 use std::{
-    collections::HashSet,
+    collections::{BTreeMap, HashSet},
     fs::{self, File},
     io::{self, BufRead, BufReader, Write},
     os::unix::fs::OpenOptionsExt,
@@ -12,12 +12,17 @@ use std::{
     sync::OnceLock,
 };
 
-use ruma::{OwnedDeviceId, OwnedUserId, UserId};
+use ruma::{
+    OwnedDeviceId, OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName,
+    UserId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Batch, Error, Moment, Result, Store, StreamPosition, value::params};
 
-const EXTENSION: &str = "accounts";
+const EXTENSION: &str = "entries";
+/// Of the peers that have been noted for a room, the latest are asked.
+const PEERS_ASKED: usize = 8;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Entry {
@@ -34,12 +39,22 @@ pub(crate) enum Entry {
     DelayedEventsDropped(OwnedUserId),
     /// Its ID, its outcome and the time.
     DelayedEventNotSent(String, String, u64),
+    /// With the user's join, unless they are out.
+    Membership(OwnedUserId, OwnedRoomId, Option<OwnedEventId>),
+    Peer(OwnedRoomId, OwnedServerName),
+}
+
+/// The last that the ledger knows of a user in a room, while the database lacks that room.
+pub struct LostJoin {
+    pub room: OwnedRoomId,
+    pub id: OwnedEventId,
+    pub peers: Vec<OwnedServerName>,
 }
 
 impl Entry {
     fn redo(self, batch: &mut Batch) {
         match self {
-            Self::Created(_) => {}
+            Self::Created(_) | Self::Membership(..) | Self::Peer(..) => {}
             Self::PasswordHash(user, hash) => batch.set_password_hash(&user, hash),
             Self::LoggedIn(user, device) => batch.end_tokens_of(&user, &device),
             Self::LoggedOut(user, device) => batch.remove_device(&user, &device),
@@ -86,19 +101,16 @@ impl Ledger {
         }
     }
 
-    fn read_names(&self) -> io::Result<HashSet<OwnedUserId>> {
-        let mut names = HashSet::new();
-        for file in fs::read_dir(&self.folder)? {
-            let file = file?.path();
+    /// Those of every database that the folder knows, oldest first.
+    fn all_entries(&self) -> Result<impl Iterator<Item = Entry>> {
+        let mut entries = Vec::new();
+        for file in fs::read_dir(&self.folder).into_iter().flatten().flatten().map(|it| it.path()) {
             if file.extension().is_some_and(|it| it == EXTENSION) {
-                for (_, entry) in read(&file)? {
-                    if let Entry::Created(user) = entry {
-                        names.insert(user);
-                    }
-                }
+                entries.extend(read(&file).map_err(|error| unreadable(&file, &error))?);
             }
         }
-        Ok(names)
+        entries.sort_by_key(|(moment, _)| moment.run);
+        Ok(entries.into_iter().map(|(_, entry)| entry))
     }
 }
 
@@ -157,12 +169,54 @@ impl Store {
 
     /// For a user who has no account: whether the ledger knows of one that was lost.
     pub fn has_lost_account(&self, user: &UserId) -> Result<bool> {
-        let ledger = self.committer.ledger.get().filter(|it| it.folder.exists());
-        let Some(ledger) = ledger else { return Ok(false) };
+        let Some(ledger) = self.committer.ledger.get() else { return Ok(false) };
         if let Some(names) = ledger.names.get() {
             return Ok(names.contains(user));
         }
-        let names = ledger.read_names().map_err(|error| unreadable(&ledger.folder, &error))?;
-        Ok(ledger.names.get_or_init(|| names).contains(user))
+        let names = ledger.all_entries()?.filter_map(|entry| match entry {
+            Entry::Created(user) => Some(user),
+            _ => None,
+        });
+        Ok(ledger.names.get_or_init(|| names.collect()).contains(user))
+    }
+
+    pub fn lost_joins(&self) -> Result<Vec<LostJoin>> {
+        let Some(ledger) = self.committer.ledger.get() else { return Ok(Vec::new()) };
+        if self.time_since_restore()?.is_none() {
+            return Ok(Vec::new());
+        }
+        let (mut joins, mut peers) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+        for entry in ledger.all_entries()? {
+            match entry {
+                Entry::Membership(user, room, join) => drop(joins.insert((user, room), join)),
+                Entry::Peer(room, peer) => {
+                    let peers = peers.entry(room).or_default();
+                    peers.retain(|it| *it != peer);
+                    peers.insert(0, peer);
+                    peers.truncate(PEERS_ASKED);
+                }
+                _ => {}
+            }
+        }
+        let mut lost = Vec::new();
+        for ((user, room), join) in joins {
+            if let Some((id, peers)) = join.zip(peers.get(&room).cloned())
+                && self.membership(&user, &room)?.is_none_or(|it| it.outside.is_some())
+            {
+                lost.push(LostJoin { room, id, peers });
+            }
+        }
+        Ok(lost)
+    }
+
+    pub fn keeps_a_ledger(&self) -> bool {
+        self.committer.ledger.get().is_some()
+    }
+}
+
+impl Batch {
+    /// Notes a server that can be asked for the room, should the database lose it.
+    pub fn note_peer(&mut self, room: &RoomId, peer: &ServerName) {
+        self.entries.push(Entry::Peer(room.to_owned(), peer.to_owned()));
     }
 }

@@ -70,6 +70,7 @@ pub use self::{
     database::{Database, Succession, Transaction},
     delivery::Cursors,
     error::{Error, Result},
+    ledger::LostJoin,
     numbers::StreamPosition,
     runs::{Loss, Moment},
     sqlite::{Sqlite, SqliteFile, read_slowly_on_this_thread},

@@ -12,7 +12,9 @@ use wade_store::{Sqlite, SqliteFile, media::UploadedFile};
 
 use crate::{
     damaged_log,
-    data_dir::{DataDir, LASTING_SECRETS, RESTORED_FILE, ensure_on_sqlite},
+    data_dir::{
+        DataDir, LASTING_SECRETS, REGISTRATION_TOKEN_FILE, RESTORED_FILE, ensure_on_sqlite,
+    },
     settings::Settings,
     uploads,
 };
@@ -120,6 +122,10 @@ fn copy(
     }
     // First, so that no server starts on what an interrupted restore has left.
     if purpose == Purpose::Restore {
+        // An interrupted restore may have brought that of another backup.
+        if to.path().join(RESTORED_FILE).try_exists()? {
+            to.remove(REGISTRATION_TOKEN_FILE)?;
+        }
         to.create(RESTORED_FILE, |draft| Ok(fs::write(draft, origin)?))?;
         to.discard_unused_secrets()?;
     }

@@ -23,6 +23,7 @@ mod last_commit;
 mod ledger;
 mod listener;
 mod log;
+mod lost_keys;
 mod memory;
 mod metrics;
 mod migrate;

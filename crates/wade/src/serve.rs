@@ -19,10 +19,11 @@ use crate::{
     last_commit::LastCommit,
     ledger,
     listener::Listener,
-    memory,
+    lost_keys, memory,
     metrics::Metrics,
     one_port::one_port,
     process,
+    rotate_key::refuse_retired_key,
     settings::Settings,
     storage::Storage,
     tls::Presented,
@@ -57,12 +58,17 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
         },
     };
     let lease = storage.lease();
-    let home = Home::open(storage, &settings.server_name).await?;
+    let mut home = Home::open(storage, &settings.server_name).await?;
+    // On PostgreSQL the key comes from the database itself.
+    if lease.is_none() {
+        refuse_retired_key(&home)?;
+    }
     let after = settings.media.lost_until;
     let some_uploads = home.store.read(move |store| store.some_uploads(after)).await;
     uploads::check(&settings.media, &some_uploads.with_context(|| home.storage.cannot_use())?)?;
 
     let ledger = ledger::writable(&home.storage.folder);
+    lost_keys::follow_ledger(&mut home, &ledger).await?;
     let note_in_ledger = LastCommit::in_ledger(&ledger, &home.store);
     let kept = home.store.read(|store| store.keep_ledger_in(ledger)).await;
     kept.with_context(|| home.storage.cannot_use())?;

@@ -87,16 +87,8 @@ impl Round {
             () = resident_has_the_rest => Ok(None),
         };
         let Some(event) = found? else { return Ok(()) };
-        // Many peers may lag alike. What the resident has, the search of its own heads finds.
-        let is_needless =
-            match time::timeout(TIME_TO_TRACE, self.resident_has_all(&[event.id().to_owned()]))
-                .await
-            {
-                Ok(Some(has_it)) => has_it,
-                Ok(None) => self.is_behind_our_join(&event).await?,
-                Err(_) => false,
-            };
-        if is_needless {
+        // That the resident has it is not enough, since it may have come after that named its heads.
+        if self.is_behind_our_join(&event).await? {
             return Ok(());
         }
         Ok(self.room.recover_own_event(event, self.peer.clone()).await?)

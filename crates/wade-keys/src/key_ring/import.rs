@@ -33,6 +33,12 @@ impl<'a> ImportedKeys<'a> {
         self.held.owners_keys().any(|key| key.id == id)
     }
 
+    /// Whether the server has given up that key for another.
+    pub fn has_retired(&self, identity: &Identity) -> bool {
+        let mut same = self.held.owners_keys().filter(|it| it.id == identity.key_id());
+        same.any(|it| it.key == identity.verify_key() && it.validity.is_retired())
+    }
+
     /// Takes a document that was `fetched` from `source`, which is the server itself or a notary that
     /// the operator trusted. Older ones must come first. False if it is not a document of the server.
     pub fn add_document(&mut self, json: &RawValue, source: &str, fetched: Timestamp) -> bool {
@@ -54,6 +60,11 @@ impl<'a> ImportedKeys<'a> {
     /// Takes the key that the server signs with. The first start with another retires it.
     pub fn adopt(&mut self, identity: &Identity) {
         self.held.adopt(identity, Timestamp::now());
+    }
+
+    /// [`Self::adopt`] for a key whose forerunner may have signed dates `until` then.
+    pub fn adopt_after(&mut self, identity: &Identity, until: Timestamp) {
+        self.held.adopt(identity, until);
     }
 
     /// It replaces whatever is stored for the server.

@@ -131,13 +131,15 @@ impl Candidate {
     async fn look(&mut self) -> Result<Sight> {
         let sql =
             "SELECT wade_lease.term, renewals, is_held, last_commit FROM wade_lease, wade_writer";
+        // Before the question, since the process may be paused with the answer on its way.
+        let asked_at = Run::new_number();
         let mut rows = self.link.run(sql, params![]).await?;
         let (term, renewals, is_held, last_commit): (i64, i64, bool, i64) =
             Row::read(rows.pop().unwrap_or_default())?;
         if last_commit < self.last_commit {
             losses::report(&mut self.link, self.seen_before_run).await?;
         }
-        (self.last_commit, self.seen_before_run) = (last_commit, Run::new_number());
+        (self.last_commit, self.seen_before_run) = (last_commit, asked_at);
         let before = self.seen.filter(|before| before.term == term);
         let saw_renewal = before.is_some_and(|before| match renewals.cmp(&before.renewals) {
             Ordering::Less => false,

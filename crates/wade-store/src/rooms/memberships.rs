@@ -12,6 +12,7 @@ use super::Mark;
 use crate::{
     Batch, Result, Store, StreamPosition,
     change_index::Kind,
+    ledger::Entry,
     value::{Packed, column_type, params},
 };
 
@@ -180,6 +181,8 @@ impl Batch {
         event: Option<&EventId>,
         departure: Option<Mark>,
     ) {
+        let join = event.filter(|_| membership == Membership::Join).map(EventId::to_owned);
+        self.entries.push(Entry::Membership(user.to_owned(), room.to_owned(), join));
         // An invite is no longer open once the room has it, or the user has joined by it.
         self.push(
             "DELETE FROM early_invites WHERE user_id = ?1 AND room_id = ?2 AND event_id = ?3",

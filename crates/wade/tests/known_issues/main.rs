@@ -107,6 +107,11 @@ known_issues! { backlogs:
         => "the first send waited for the backlog",
 }
 
+known_issues! { restores:
+    a_room_that_was_left_after_the_backup_stays_left_among_plain_peers
+        => "Alice is joined again at home",
+}
+
 known_issues! { everyday_use:
     a_redacted_join_in_version_8_does_not_split_the_members
         => "s later the newcomer lacks the members",
@@ -121,9 +126,11 @@ fixed! { as_root:
 fixed! { disks:
     after_an_empty_disk_a_message_brings_us_back_and_typing_does_not,
     an_old_data_folder_signs_nothing_while_no_peer_answers,
+    the_ledger_brings_us_back_to_a_silent_room,
     peers_learn_that_a_device_was_lost_with_a_disk,
     a_restored_server_asks_a_failed_peer_again_before_it_signs,
     a_message_after_an_empty_disk_follows_its_senders_last,
+    a_message_follows_a_lost_one_that_the_resident_got_late,
     a_plain_server_that_lost_a_ban_is_told_again,
     a_large_room_is_joined_again_after_an_empty_disk,
     after_an_empty_disk_a_receipt_brings_us_back_to_a_silent_room,

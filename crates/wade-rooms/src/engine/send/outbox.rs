@@ -23,6 +23,9 @@ use crate::{
     },
 };
 
+/// A server is noted in the ledger if the room has fewer others than this.
+const PEERS_IN_LEDGER: usize = 4;
+
 /// The field with the number that the next event had when `server` last entered the room. Partial state
 /// may omit its members, so this says which of our own events were signed with it on the list.
 pub(crate) fn entry_index_field(server: &ServerName) -> String {
@@ -331,6 +334,9 @@ impl Engine {
         if server != self.identity.server_name && server.as_str().len() <= ID_MAX_BYTES {
             if span.end.is_none() {
                 self.removals.end(server);
+                if self.outbox.destinations.servers().nth(PEERS_IN_LEDGER - 1).is_none() {
+                    self.buffer.batch.note_peer(&self.buffer.cache.id, server);
+                }
             }
             let spans = self.outbox.destinations.grant(server, span);
             self.buffer.batch.set_destinations(self.buffer.cache.number, server, spans);

@@ -232,3 +232,21 @@ async fn once_one_room_proves_that_the_disk_is_old_no_shared_room_signs_before_i
     scene.hub.start().await;
     scene.goes_on_in_order().await;
 }
+
+#[tokio::test]
+async fn a_room_that_its_last_user_left_after_the_backup_stays_left() {
+    let Scene { world, mut home, room, ada, bob, hub: _hub, gate: _gate } =
+        Scene::new(Speaks::PlainMatrix).await;
+    let backup = super::backups::back_up(&world, &home);
+    bob.leave(&room).await;
+    let member = format!("m.room.member/{}", bob.id);
+    let has_left =
+        async || (ada.content(&room, &member).await.ok()["membership"] == "leave").then_some(());
+    eventually("the hub has the leave", has_left).await;
+
+    super::backups::restore(&mut home, &backup);
+    home.start().await;
+    let is_out =
+        async || (!bob.get("/joined_rooms").await.ok().to_string().contains(&room)).then_some(());
+    eventually("the leave has come back", is_out).await;
+}

@@ -1,4 +1,7 @@
-use std::{fs, path::Path};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use ruma::serde::Base64;
 use serde_json::{Value, json};
@@ -176,4 +179,64 @@ async fn a_rotation_on_an_old_dump_retires_its_key_and_that_of_the_data_folder()
     for old in [first, second] {
         assert!(document["old_verify_keys"][old.key_id()].is_object(), "{document}");
     }
+}
+
+/// A stopped server, with a backup from before its key was rotated and one from just after.
+async fn after_a_rotation(world: &World) -> (Server, [PathBuf; 2]) {
+    let (mut home, backups) = (world.wade().await, ["old", "new"].map(|it| world.folder(it)));
+    home.stop().await;
+    run(&home, "backup", &[&backups[0]]);
+    run(&home, "rotate-key", &[]);
+    run(&home, "backup", &[&backups[1]]);
+    (home, backups)
+}
+
+#[tokio::test]
+async fn no_server_starts_with_a_key_that_it_has_retired() {
+    let (mut home, [old, _]) = after_a_rotation(&World::on_sqlite()).await;
+    fs::copy(old.join("signing.key"), home.data_dir().join("signing.key")).unwrap();
+    assert!(home.refuses_to_start().await.contains("has been retired"));
+    run(&home, "rotate-key", &[]);
+    assert_eq!(key_document(&mut home).await["old_verify_keys"].as_object().unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn an_interrupted_restore_of_an_older_backup_brings_no_old_key_back() {
+    let (mut home, [old, new]) = after_a_rotation(&World::on_sqlite()).await;
+    let (good, obstacle) = (home.identity(), home.data_dir().join("wade.sqlite.draft"));
+    home.lose_everything();
+    fs::create_dir_all(&obstacle).unwrap();
+    complaint(home.command("restore").arg(old));
+    assert_ne!(home.identity().key_id(), good.key_id());
+    fs::remove_dir(obstacle).unwrap();
+
+    run(&home, "restore", &[&new]);
+    let document = key_document(&mut home).await;
+    assert!(document["verify_keys"][good.key_id()].is_object(), "{document}");
+}
+
+#[tokio::test]
+async fn with_its_ledger_a_server_that_is_restored_to_before_a_rotation_needs_no_help() {
+    let world = World::on_sqlite();
+    let ((mut home, peer), backup) = (tokio::join!(world.wade(), world.wade()), world.folder("b"));
+    let (ada, bob, stolen) = (home.user("ada").await, peer.user("bob").await, home.identity());
+    let room = ada.create_public_room().await;
+    bob.join(&room, home.name()).await;
+    bob.sees(&room, &ada.say(&room, "Old key").await).await;
+    home.stop().await;
+    run(&home, "backup", &[&backup]);
+    run(&home, "rotate-key", &[]);
+    home.start().await;
+    let later = ada.say(&room, "New key").await;
+    bob.sees(&room, &later).await;
+
+    super::backups::restore(&mut home, &backup);
+    let document = key_document(&mut home).await;
+    assert!(document["old_verify_keys"][stolen.key_id()].is_object(), "{document}");
+    ada.sees(&room, &later).await;
+    bob.sees(&room, &ada.say(&room, "Third key").await).await;
+
+    let third = home.identity().key_id();
+    home.crash_and_restart().await;
+    assert_eq!(home.identity().key_id(), third);
 }

@@ -153,3 +153,28 @@ async fn a_loss_that_another_process_has_dealt_with_is_not_dealt_with_again() {
     scene.active.start().await;
     scene.is_as_after_a_restore(&scene.active).await;
 }
+
+#[tokio::test]
+async fn a_standby_that_wakes_late_reports_no_old_loss_again() {
+    let mut scene = Scene::new().await;
+    // More commits than are made after the loss.
+    for _ in 0..100 {
+        scene.ada.say(&scene.room, "Lost too").await;
+    }
+    let mut standby = scene.active.second_process();
+    standby.start_as_standby().await;
+    standby.signal(Signal::STOP);
+    scene.active.stop().await;
+    scene.lose_commits();
+    let mut other = scene.active.second_process();
+    assert!(other.command("restored").output().unwrap().status.success());
+    other.start().await;
+    let key = json!({ "signed_curve25519:later": { "key": "l", "signatures": {} } });
+    let ada = other.client().with_token(&scene.ada.token);
+    ada.post("/keys/upload", json!({ "one_time_keys": key })).await.ok();
+    other.stop().await;
+
+    standby.signal(Signal::CONT);
+    is_ready_for_the(1, &standby).await;
+    assert_eq!(scene.claim(&standby).await, key);
+}

@@ -1,0 +1,55 @@
+//! Joins that the ledger knows and the database has lost.
+//!
+//! A plain peer does not call in a silent room. So we fetch each such join ourselves, and treat it as a
+//! [reminder](super::lost), which finds out whether the room still counts it.
+
+use std::time::Duration;
+
+use futures_util::{StreamExt, future::join_all, stream};
+use ruma::api::federation::event::get_event::v1 as get_event;
+use tokio::time;
+use wade_delivery::inbound::Reminders;
+use wade_resync::peer_client::TEMPLATE_LIMITS;
+use wade_store::{LostJoin, Store};
+use wade_tasks::Backoff;
+
+use super::Remote;
+
+/// With these pauses the attempts span about a day. The next start makes them again.
+const BACKOFF: Backoff = Backoff::new(Duration::from_secs(30), Duration::from_hours(2));
+const ATTEMPTS: u32 = 20;
+const JOINS_AT_ONCE: usize = 16;
+
+impl Remote {
+    pub(crate) async fn recall_lost_joins(self, reminders: Reminders) {
+        let joins = self.store.read(Store::lost_joins).await;
+        let joins = joins.inspect_err(|error| tracing::warn!("rooms may not come back: {error}"));
+        let mut joins = joins.unwrap_or_default();
+        for attempt in 0..ATTEMPTS {
+            joins.retain(|join| self.rooms.get(&join.room).is_none());
+            if joins.is_empty() {
+                break;
+            }
+            let recalled = stream::iter(joins).map(|join| self.recall(join, &reminders));
+            let left: Vec<_> = recalled.buffer_unordered(JOINS_AT_ONCE).collect().await;
+            joins = left.into_iter().flatten().collect();
+            time::sleep(BACKOFF.nth(attempt)).await;
+        }
+    }
+
+    /// Gives `join` back unless all its peers deny it.
+    async fn recall(&self, join: LostJoin, reminders: &Reminders) -> Option<LostJoin> {
+        let answers = join_all(join.peers.iter().map(|peer| {
+            let request = get_event::Request::new(join.id.clone());
+            self.peer_clients.transport.send_within(peer, request, TEMPLATE_LIMITS)
+        }));
+        let mut may_count = false;
+        for (answer, peer) in answers.await.into_iter().zip(&join.peers) {
+            may_count |= !answer.as_ref().is_err_and(|error| error.denial().is_some());
+            if let Ok(answer) = answer {
+                reminders.find_in(&[answer.pdu], &join.room, peer);
+            }
+        }
+        may_count.then_some(join)
+    }
+}
