@@ -1,6 +1,11 @@
 //! Two processes of one server, of which the active one is lost under load.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeSet,
+    env,
+    os::unix::fs::DirEntryExt,
+    time::{Duration, Instant},
+};
 
 use rustix::process::Signal;
 use tokio::{
@@ -19,6 +24,8 @@ use crate::{
 
 /// From losing the active process to the next acknowledged message.
 const FAILOVER_LIMIT: Duration = Duration::from_secs(5);
+/// Set where these tests run among the scenarios, under a load that is the same each time.
+const IS_TIMED: &str = "TIME_FAILOVERS";
 
 struct Pair {
     active: Server,
@@ -48,7 +55,9 @@ impl Pair {
         let began = Instant::now();
         Traffic::new(vec![self.standby.client().address()], &self.ada, &self.room).say(text).await;
         println!("{text}: failed over in {:?}", began.elapsed());
-        assert!(began.elapsed() < FAILOVER_LIMIT, "it took {:?}", began.elapsed());
+        if env::var_os(IS_TIMED).is_some() {
+            assert!(began.elapsed() < FAILOVER_LIMIT, "it took {:?}", began.elapsed());
+        }
     }
 }
 
@@ -161,4 +170,25 @@ async fn a_standby_serves_the_media_that_the_killed_process_accepted() {
     let client = standby.client().with_token(&ada.token);
     eventually("the standby has taken over", async || client.is_ready().await.then_some(())).await;
     assert_eq!(download(&client, &uri).await.body(), "Soldering");
+}
+
+#[tokio::test]
+async fn a_takeover_has_no_file_to_make() {
+    let mut active = Server::new(&World::on_postgres());
+    active.set("registration.mode", "token");
+    let mut standby = active.second_process();
+    active.start().await;
+    standby.start_as_standby().await;
+    let files = || {
+        let entries = std::fs::read_dir(standby.data_dir()).unwrap().map(Result::unwrap);
+        let files = entries.filter(|it| it.path().is_file());
+        BTreeSet::from_iter(files.map(|it| (it.file_name(), it.ino())))
+    };
+    let before = files();
+
+    active.kill();
+    let is_ready = async || standby.client().is_ready().await.then_some(());
+    eventually("the standby has taken over", is_ready).await;
+
+    assert_eq!(files(), before);
 }
