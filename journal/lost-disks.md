@@ -127,7 +127,7 @@ I expected one cause when a returning user's messages were out of order in one s
 Take a server that stops, and starts while no peer answers. Take another that stops at the same moment, is copied, runs on, and is then put back to the copy while no peer answers.
 Their disks are equal, and so is all that they hear. A clock does not tell them apart, since the first may have been off for as long. So they act alike, and whatever keeps the second
 from showing its old state as current keeps the first from showing anything: every restart in a partition, and every start with a room whose other servers have died, would refuse
-that room until an operator stepped in. A flag would not help, since no client reads one. So there is no fix, only more signs: `wade restored`, a lost token, an event of our own, and on
+that room until an operator stepped in. A flag would not help, since no client reads one. So there is no fix, only more signs: `wade restored`, a lost token, an event of our own, [the ledger](bugs/a-restore-revived-sessions-and-passwords.md), and on
 PostgreSQL [a note outside the database](bugs/lost-commits-went-unnoticed-after-a-stop.md). A resumed snapshot of memory is the same case, with a pause in place of the restart.
 
 The same holds for a device that was added in the lost time, if there is no other sign. No request asks a peer which version of our user's list it has, so we could only announce every

@@ -4,7 +4,7 @@
 //! Each database has a file of its own in the ledger's folder, with a line of JSON for each entry.
 
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::HashSet,
     fs::{self, File},
     io::{self, BufRead, BufReader, Write},
     os::unix::fs::OpenOptionsExt,
@@ -12,17 +12,12 @@ use std::{
     sync::OnceLock,
 };
 
-use ruma::{
-    OwnedDeviceId, OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName,
-    UserId,
-};
+use ruma::{OwnedDeviceId, OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, Error, Moment, Result, Store, StreamPosition, value::params};
+use crate::{Error, Moment, Result, StreamPosition};
 
-const EXTENSION: &str = "entries";
-/// Of the peers that have been noted for a room, the latest are asked.
-const PEERS_ASKED: usize = 8;
+pub(crate) const EXTENSION: &str = "entries";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Entry {
@@ -44,38 +39,12 @@ pub(crate) enum Entry {
     Peer(OwnedRoomId, OwnedServerName),
 }
 
-/// The last that the ledger knows of a user in a room, while the database lacks that room.
-pub struct LostJoin {
-    pub room: OwnedRoomId,
-    pub id: OwnedEventId,
-    pub peers: Vec<OwnedServerName>,
-}
-
-impl Entry {
-    fn redo(self, batch: &mut Batch) {
-        match self {
-            Self::Created(_) | Self::Membership(..) | Self::Peer(..) => {}
-            Self::PasswordHash(user, hash) => batch.set_password_hash(&user, hash),
-            Self::LoggedIn(user, device) => batch.end_tokens_of(&user, &device),
-            Self::LoggedOut(user, device) => batch.remove_device(&user, &device),
-            Self::Demoted(user) => batch.set_admin(&user, false),
-            Self::Suspended(user, is_so) => batch.set_suspended(&user, is_so),
-            Self::Locked(user, is_so) => batch.set_locked(&user, is_so),
-            Self::Erased(user, is_so) => batch.set_erased(&user, is_so),
-            Self::Deactivated(user) => batch.deactivate_account(&user),
-            Self::Reactivated(user) => batch.reactivate_account(&user),
-            Self::DelayedEventsDropped(user) => batch.drop_events_scheduled_by(&user),
-            Self::DelayedEventNotSent(id, outcome, time) => batch.set_outcome(&id, outcome, time),
-        }
-    }
-}
-
 pub(crate) struct Ledger {
-    folder: PathBuf,
-    file: PathBuf,
-    run: u64,
+    pub(crate) folder: PathBuf,
+    pub(crate) file: PathBuf,
+    pub(crate) run: u64,
     /// Of every database that the folder knows. It is read at the first need.
-    names: OnceLock<HashSet<OwnedUserId>>,
+    pub(crate) names: OnceLock<HashSet<OwnedUserId>>,
 }
 
 impl Ledger {
@@ -102,7 +71,7 @@ impl Ledger {
     }
 
     /// Those of every database that the folder knows, oldest first.
-    fn all_entries(&self) -> Result<impl Iterator<Item = Entry>> {
+    pub(crate) fn all_entries(&self) -> Result<impl Iterator<Item = Entry>> {
         let mut entries = Vec::new();
         for file in fs::read_dir(&self.folder).into_iter().flatten().flatten().map(|it| it.path()) {
             if file.extension().is_some_and(|it| it == EXTENSION) {
@@ -114,7 +83,7 @@ impl Ledger {
     }
 }
 
-fn read(file: &Path) -> io::Result<Vec<(Moment, Entry)>> {
+pub(crate) fn read(file: &Path) -> io::Result<Vec<(Moment, Entry)>> {
     let mut entries = Vec::new();
     if file.try_exists()? {
         for line in BufReader::new(File::open(file)?).split(b'\n') {
@@ -126,97 +95,6 @@ fn read(file: &Path) -> io::Result<Vec<(Moment, Entry)>> {
     Ok(entries)
 }
 
-fn unreadable(path: &Path, error: &io::Error) -> Error {
+pub(crate) fn unreadable(path: &Path, error: &io::Error) -> Error {
     Error::Failed(format!("cannot read {}: {error}", path.display()))
-}
-
-impl Store {
-    /// What all copies of this database have in common, and no other database has.
-    pub fn lineage(&self) -> u64 {
-        self.runs[0].number
-    }
-
-    fn ledger_file(&self, folder: &Path) -> PathBuf {
-        folder.join(format!("{}.{EXTENSION}", self.lineage()))
-    }
-
-    /// From now on, each commit's entries are written to the ledger in `folder` before it returns.
-    pub fn keep_ledger_in(&self, folder: PathBuf) -> Result<()> {
-        let (file, run) = (self.ledger_file(&folder), self.runs[self.runs.len() - 1].number);
-        let ledger = Ledger { folder, file, run, names: OnceLock::new() };
-        if !ledger.file.exists() {
-            let users = self.values("SELECT user_id FROM accounts", params![])?.into_iter();
-            ledger.append(&Vec::from_iter(users.map(|it| (self.position(), Entry::Created(it)))));
-        }
-        self.committer.ledger.get_or_init(|| ledger);
-        Ok(())
-    }
-
-    /// Adds to `batch` what the ledgers in `folders` have of the commits that are [lost](Self::has_newly_lost).
-    pub fn redo_lost_entries(&self, folders: &[PathBuf], batch: &mut Batch) -> Result<()> {
-        let mut entries = Vec::new();
-        for file in folders.iter().filter(|it| it.is_dir()).map(|folder| self.ledger_file(folder)) {
-            entries.extend(read(&file).map_err(|error| unreadable(&file, &error))?);
-        }
-        entries.sort_by_key(|(moment, _)| moment.run);
-        for (moment, entry) in entries {
-            if self.has_newly_lost(moment)? {
-                entry.redo(batch);
-            }
-        }
-        Ok(())
-    }
-
-    /// For a user who has no account: whether the ledger knows of one that was lost.
-    pub fn has_lost_account(&self, user: &UserId) -> Result<bool> {
-        let Some(ledger) = self.committer.ledger.get() else { return Ok(false) };
-        if let Some(names) = ledger.names.get() {
-            return Ok(names.contains(user));
-        }
-        let names = ledger.all_entries()?.filter_map(|entry| match entry {
-            Entry::Created(user) => Some(user),
-            _ => None,
-        });
-        Ok(ledger.names.get_or_init(|| names.collect()).contains(user))
-    }
-
-    pub fn lost_joins(&self) -> Result<Vec<LostJoin>> {
-        let Some(ledger) = self.committer.ledger.get() else { return Ok(Vec::new()) };
-        if self.time_since_restore()?.is_none() {
-            return Ok(Vec::new());
-        }
-        let (mut joins, mut peers) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
-        for entry in ledger.all_entries()? {
-            match entry {
-                Entry::Membership(user, room, join) => drop(joins.insert((user, room), join)),
-                Entry::Peer(room, peer) => {
-                    let peers = peers.entry(room).or_default();
-                    peers.retain(|it| *it != peer);
-                    peers.insert(0, peer);
-                    peers.truncate(PEERS_ASKED);
-                }
-                _ => {}
-            }
-        }
-        let mut lost = Vec::new();
-        for ((user, room), join) in joins {
-            if let Some((id, peers)) = join.zip(peers.get(&room).cloned())
-                && self.membership(&user, &room)?.is_none_or(|it| it.outside.is_some())
-            {
-                lost.push(LostJoin { room, id, peers });
-            }
-        }
-        Ok(lost)
-    }
-
-    pub fn keeps_a_ledger(&self) -> bool {
-        self.committer.ledger.get().is_some()
-    }
-}
-
-impl Batch {
-    /// Notes a server that can be asked for the room, should the database lose it.
-    pub fn note_peer(&mut self, room: &RoomId, peer: &ServerName) {
-        self.entries.push(Entry::Peer(room.to_owned(), peer.to_owned()));
-    }
 }

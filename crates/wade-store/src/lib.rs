@@ -36,6 +36,7 @@ mod keys;
 pub mod knocks;
 mod ledger;
 pub mod log_index;
+mod lost_entries;
 pub mod media;
 mod notice_rooms;
 mod numbers;
@@ -70,7 +71,7 @@ pub use self::{
     database::{Database, Succession, Transaction},
     delivery::Cursors,
     error::{Error, Result},
-    ledger::LostJoin,
+    lost_entries::LostJoin,
     numbers::StreamPosition,
     runs::{Loss, Moment},
     sqlite::{Sqlite, SqliteFile, read_slowly_on_this_thread},

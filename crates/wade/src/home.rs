@@ -131,7 +131,7 @@ impl Home {
         let rooms = rooms.with_context(|| storage.cannot_use())?;
         let restored = storage.folder.path().join(RESTORED_FILE);
         let is_restored = restored.try_exists()?;
-        let (ledgers, mut has_gone_back) = (ledger::places(&storage.folder), false);
+        let (ledgers, mut has_gone_back) = (ledger::readable(&storage.folder), false);
         let notes = ledgers.iter().map(|folder| LastCommit::in_ledger(folder, store));
         for note in notes.chain([LastCommit::of(storage)]) {
             has_gone_back |= note.shows_new_loss(store).with_context(|| storage.cannot_use())?;

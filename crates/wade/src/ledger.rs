@@ -15,9 +15,18 @@ use crate::data_dir::DataDir;
 const NAME: &str = "ledger";
 
 /// The second is for a server that cannot write beside its data folder.
-pub(crate) fn places(data: &DataDir) -> [PathBuf; 2] {
+fn places(data: &DataDir) -> [PathBuf; 2] {
     let data = path::absolute(data.path()).unwrap_or_else(|_| data.path().to_owned());
     [data.with_added_extension(NAME), data.join(NAME)]
+}
+
+/// Those of the [`places`] that can be read. One may be left from when the server ran as another user.
+pub(crate) fn readable(data: &DataDir) -> Vec<PathBuf> {
+    let can_read = |folder: &PathBuf| {
+        let outcome = access(folder, Access::READ_OK);
+        outcome.inspect_err(|it| tracing::warn!("cannot read {}: {it}", folder.display())).is_ok()
+    };
+    places(data).into_iter().filter(|it| it.is_dir()).filter(can_read).collect()
 }
 
 /// The first of the [`places`] that can be written to.

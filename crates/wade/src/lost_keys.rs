@@ -1,7 +1,12 @@
 //! Changes of the signing key that a restore has undone. The ledger lists the public half of each key
 //! that the server has run with, in order.
 
-use std::{fs, io, path::Path, sync::Arc};
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::Path,
+    sync::Arc,
+};
 
 use anyhow::{Context, Result};
 use ruma::serde::Base64;
@@ -41,10 +46,11 @@ pub(crate) async fn follow_ledger(home: &mut Home, ledger: &Path) -> Result<()> 
         );
         home.identity = Arc::new(rotate(home).await?);
     }
-    let text = format!("{listed}{}\n", line_of(&home.identity));
-    // A server must start on a full disk.
-    if let Err(error) = home.storage.folder.create_at(&file, |draft| Ok(fs::write(draft, text)?)) {
-        tracing::warn!("{error:#}");
+    // A takeover must not wait for a sync, nor a start for room on the disk. The next start tries again.
+    let line = format!("\n{}", line_of(&home.identity));
+    let opened = File::options().append(true).create(true).open(&file);
+    if let Err(error) = opened.and_then(|mut it| it.write_all(line.as_bytes())) {
+        tracing::warn!("cannot write {}: {error}", file.display());
     }
     Ok(())
 }
