@@ -37,6 +37,7 @@ mod keys;
 pub mod knocks;
 mod ledger;
 pub mod log_index;
+mod lost_entries;
 pub mod media;
 mod notice_rooms;
 mod numbers;
@@ -71,6 +72,7 @@ pub use self::{
     database::{Database, Succession, Transaction},
     delivery::Cursors,
     error::{Error, Result},
+    lost_entries::LostJoin,
     numbers::StreamPosition,
     runs::{Loss, Moment},
     sqlite::{Sqlite, SqliteFile, read_slowly_on_this_thread},
