@@ -148,6 +148,37 @@ fn an_outsider_does_not_learn_who_has_been_invited_since_the_closing() {
     assert!(view.status().removed.contains(outside) && is_given(&server, "outside", &closing));
 }
 
+#[test]
+fn a_banned_server_does_not_learn_who_was_invited_while_a_fork_still_counted_it_in() {
+    let (mut server, mut model, _) = closed_room();
+    let (fork, start) = (model.heads(), model.order.len());
+    model.add(message(FOUNDER, "Beside the ban"));
+    let ban = [model.add_after(member(FOUNDER, MALLORY, "ban"), &fork, &[])];
+    let invite = model.add_after(member(FOUNDER, "@guest:far", "invite"), &ban, &[]);
+    model.order[start..].iter().for_each(|id| server.push(&model, id));
+
+    server.merge_any_fork(&mut model).unwrap();
+
+    assert!(!is_given(&server, "rogue", &invite) && server.serves("rogue", &ban[0]));
+    assert!(server.view().status().removed.contains(server_name!("rogue")));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a banned server learns who spoke after its ban")]
+fn a_banned_server_is_given_nothing_that_follows_its_ban() {
+    let (mut server, mut model, _) = closed_room();
+    let (fork, start) = (model.heads(), model.order.len());
+    model.add(message(FOUNDER, "Beside the ban"));
+    let ban = [model.add_after(member(FOUNDER, MALLORY, "ban"), &fork, &[])];
+    let later = model.add_after(message(FOUNDER, "She has gone"), &ban, &[]);
+    model.order[start..].iter().for_each(|id| server.push(&model, id));
+
+    server.merge_any_fork(&mut model).unwrap();
+
+    let learns = is_given(&server, "rogue", &later);
+    assert!(!learns, "known issue: a banned server learns who spoke after its ban");
+}
+
 /// Where a peer's word is of no use, our present state stands in for the one before an event.
 #[test]
 fn an_event_that_was_planted_before_a_ban_opens_no_later_state() {

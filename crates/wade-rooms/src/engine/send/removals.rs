@@ -314,20 +314,25 @@ impl Engine {
         self.save_removal(server, &removal);
     }
 
-    /// For a server that we did not count in, and that anybody could have made join on old parents. Once
-    /// others have entered the closed room, it is shown only the event that keeps it out, and nothing later.
+    /// Even a redacted member event names its user. So once others have entered a closed room, a former member
+    /// is shown only what there was when it dropped out. A server that we did not count in, and that anybody
+    /// could have made join on old parents, is shown only the event that keeps it out.
     fn closing_alone(&mut self, server: &ServerName, waiting: Waiting) -> Result<Option<Removal>> {
         let (Waiting { since, readable_until, .. }, now) = (waiting, self.current.state());
-        let is_outsider = readable_until != since && !self.is_public_in(now)?;
-        let Some(row) = self.buffer.log_row(since)?.filter(|_| is_outsider) else {
-            return Ok(None);
-        };
-        let then = self.buffer.meta(row.event)?.state_after().unwrap_or(row.state.known());
+        let (was_member, is_closed) = (readable_until == since, !self.is_public_in(now)?);
+        let last = LogIndex(since.0.saturating_sub(was_member.into()));
+        let Some(row) = self.buffer.log_row(last)?.filter(|_| is_closed) else { return Ok(None) };
+        let own = self.buffer.meta(row.event)?.state_after().filter(|_| !was_member);
+        let then = own.unwrap_or(row.state.known());
         let changes = then.diff(&self.buffer, now, Prefix::MEMBERS)?;
         let have_others_entered = changes.iter().filter_map(|change| change.new).any(|member| {
             !matches!(member.membership, Some(Membership::Leave | Membership::Ban))
                 && !Prefix::server(server).contains(&member.slot)
         });
+        if was_member {
+            let earlier = Removal::read(self.cache(), server)?;
+            return Ok(earlier.filter(|it| have_others_entered && it.readable_until == since));
+        }
         let (heads, events_end) = (vec![row.event], EventIndex(row.event.0 + 1));
         let earlier = Removal::read(self.cache(), server)?.filter(|it| it.covers(row.event));
         let removal =
