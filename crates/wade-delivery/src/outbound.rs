@@ -21,9 +21,9 @@ mod stretches;
 mod suspects;
 #[cfg(test)]
 mod tests;
+mod withheld;
 
 use std::{
-    collections::HashMap,
     num::NonZero,
     sync::Arc,
     thread,
@@ -38,10 +38,9 @@ use tokio::{
     time,
 };
 use wade_edus::EduQueue;
-use wade_graph::RoomState;
 use wade_net::Transport;
 use wade_resync::cross_check::digests::Digests;
-use wade_rooms::{OutboxIndex, Room, Rooms, Status};
+use wade_rooms::{OutboxIndex, Rooms, Status};
 use wade_store::{Batch, Store};
 use wade_tasks::{spawn, spawn_service};
 
@@ -52,6 +51,7 @@ use self::{
     machine::{Effect, Input, Machine},
     outbox::{DelegatedRange, News},
     sender::Sender,
+    withheld::Withheld,
 };
 pub use self::{
     delegates::{DelegateService, Job, Unfit},
@@ -169,15 +169,11 @@ async fn follow(
     push_to_all_up_to: usize,
     inputs: mpsc::Sender<Input>,
 ) {
-    let mut partial_states = HashMap::new();
+    let mut withheld = Withheld::default();
     loop {
         for room in rooms.awaiting_delivery().await {
             let status = room.status();
-            if status.state.is_partial() {
-                partial_states.insert(room.id().to_owned(), status.state);
-            } else if let Some(partial) = partial_states.remove(room.id()) {
-                spawn(send_what_was_withheld(room.clone(), partial, inputs.clone()));
-            }
+            let is_for_resident = withheld.follow(&room, &status, &inputs).await;
             let (route, carriage) =
                 (gossip.route(&room, push_to_all_up_to), delegates.carriage(&room, &status));
             let Status { outbox_end: end, log_end, destinations, state, .. } = status;
@@ -185,20 +181,13 @@ async fn follow(
             let news = News { end, log_end, destinations, route, carriage, may_push_to_all };
             // A newcomer's first words cannot wait even for the fallback, since the join has taken
             // much of their time (journal/never-kept-waiting.md).
-            let news =
-                if may_push_to_all && state.is_partial() { news.pushed_to_all() } else { news };
+            let is_direct = is_for_resident || may_push_to_all && state.is_partial();
+            let news = if is_direct { news.pushed_to_all() } else { news };
             if inputs.send(Input::Room(room.id().to_owned(), news)).await.is_err() {
                 return;
             }
         }
     }
-}
-
-/// The `room` has turned full. If we stop before this is done, repair makes up for it.
-async fn send_what_was_withheld(room: Room, partial: RoomState, inputs: mpsc::Sender<Input>) {
-    let peers = room.read(move |view| view.wrongly_taken_for_out(partial)).await;
-    let (id, from) = (room.id().to_owned(), room.status().outbox_floor);
-    inputs.send(Input::Withheld(id, peers.unwrap_or_default(), from)).await.ok();
 }
 
 async fn follow_edus(edus: EduQueue, inputs: mpsc::Sender<Input>) {

@@ -36,7 +36,10 @@ impl Notifier {
                 || !Arc::ptr_eq(&before.acl, &now.acl)
                 || now.destinations.changed_since(&before.destinations).next().is_some()
         });
-        if may_reach_others || before.is_some_and(|before| before.outbox_end != now.outbox_end) {
+        let has_more_to_send = |before: &Status| {
+            before.outbox_end != now.outbox_end || before.awaits_witnesses != now.awaits_witnesses
+        };
+        if may_reach_others || before.is_some_and(has_more_to_send) {
             self.deliveries.mark(room);
         }
         if may_reach_others {

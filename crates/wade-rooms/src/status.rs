@@ -104,6 +104,8 @@ pub struct Status {
     /// The state is full, but some witness has yet to be heard on the state at our join. That may lack
     /// a ban or a stricter history visibility, so we let no server in, and share no history.
     pub awaits_witnesses: bool,
+    /// The same, but no timer ends it. Meanwhile we leave other servers' joins to our own resident.
+    pub lacks_witnesses: bool,
     /// The participations whose history must be [backfilled](crate::Room::backfill) though no user
     /// asks for it, latest first. A branch that we are owed may have forked before any of our joins.
     pub to_backfill: Vec<u32>,
@@ -166,6 +168,7 @@ impl Status {
                 || !self.is_steady
                 || self.checks_auth_events
                 || self.has_changes_waiting
+                || !self.forgone.is_empty()
                 || self.awaits_content())
     }
 
@@ -177,6 +180,11 @@ impl Status {
     /// Loose ends wait for the resync, which brings most of what their events cite.
     pub fn is_due_for_backfill(&self) -> bool {
         !self.to_backfill.is_empty() && self.is_comparable()
+    }
+
+    /// Whether the state is partial, or [awaits the witnesses](Self::awaits_witnesses).
+    pub fn is_unwitnessed(&self) -> bool {
+        self.state.is_partial() || self.awaits_witnesses
     }
 
     /// Whether there is a full state to compare with other servers', and a stake in it.

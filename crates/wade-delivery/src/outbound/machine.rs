@@ -123,7 +123,7 @@ impl Machine {
             }
             Input::Withheld(id, peers, from) => {
                 if let Some(room) = self.rooms.get_mut(&id) {
-                    peers.iter().for_each(|peer| room.outbox.go_back(peer, from));
+                    peers.iter().for_each(|peer| room.outbox.start_over(peer, from));
                 }
                 self.review(now, &id, peers);
             }
@@ -239,7 +239,9 @@ impl Machine {
     fn ended(&mut self, now: Instant, peer: OwnedServerName, outcome: Outcome) {
         let ending = self.links.end(now, &peer, outcome);
         for (id, range) in &ending.done {
-            if let Some(room) = self.rooms.get_mut(id) {
+            if let Some(room) = self.rooms.get_mut(id)
+                && !room.outbox.is_starting_over(&peer)
+            {
                 room.outbox.was_taken(&peer, range.clone());
             }
         }

@@ -72,6 +72,8 @@ pub(super) struct Outbox {
     consigned: HashMap<OwnedServerName, OutboxIndex>,
     /// Up to here delegates have failed a peer, and we push to it ourselves.
     recalled: HashMap<OwnedServerName, OutboxIndex>,
+    /// A transaction that is under way to one of these may lack what was withheld.
+    starting_over: HashSet<OwnedServerName>,
 }
 
 impl Outbox {
@@ -88,6 +90,7 @@ impl Outbox {
             awaiting_delegates,
             consigned,
             recalled,
+            starting_over: HashSet::new(),
         }
     }
 
@@ -167,6 +170,7 @@ impl Outbox {
 
     /// The first stretch to push to `peer` ourselves.
     pub(super) fn next_for(&mut self, peer: &OwnedServerName) -> Option<Range<OutboxIndex>> {
+        self.starting_over.remove(peer);
         let unsent = self.unsent(peer);
         if unsent.is_none() {
             self.review(peer, false);
@@ -256,12 +260,22 @@ impl Outbox {
     }
 
     /// Has us push to `peer` ourselves all that it is owed `from` there on.
-    pub(super) fn go_back(&mut self, peer: &OwnedServerName, from: OutboxIndex) {
+    fn go_back(&mut self, peer: &OwnedServerName, from: OutboxIndex) {
         let sure_until = self.cursors.unconfirmed.remove(peer).unwrap_or(self.cursor(peer));
         self.recalled.insert(peer.clone(), self.news.end);
         self.consigned.remove(peer);
         self.cursors.taken.insert(peer.clone(), from.min(sure_until));
         self.has_moved = true;
+    }
+
+    /// Goes back for a `peer` from which events were withheld.
+    pub(super) fn start_over(&mut self, peer: &OwnedServerName, from: OutboxIndex) {
+        self.go_back(peer, from);
+        self.starting_over.insert(peer.clone());
+    }
+
+    pub(super) fn is_starting_over(&self, peer: &ServerName) -> bool {
+        self.starting_over.contains(peer)
     }
 
     /// Adds this room's members, and what each has yet to take.

@@ -424,3 +424,16 @@ fn an_event_does_not_wait_behind_edus_for_thousands_of_peers() {
     assert_eq!(story.outbox(1, &["peer999"]), sent("peer999", 0..1));
     assert_eq!(story.answer("peer999", Taken)[..1], sent_edus("peer999"));
 }
+
+#[test]
+fn what_was_withheld_from_a_transaction_that_is_still_under_way_is_sent_after_it() {
+    let mut story = Story::new();
+    assert_eq!(story.outbox(2, &["peer"]), sent("peer", 0..2));
+
+    let withheld = Input::Withheld("!room".try_into().unwrap(), vec![name("peer")], OutboxIndex(0));
+    story.machine.handle(story.now, withheld);
+
+    assert_eq!(story.wait(MILLISECOND), []);
+    assert_eq!(story.answer("peer", Taken), sent("peer", 0..2));
+    assert_eq!(story.answer("peer", Taken), []);
+}

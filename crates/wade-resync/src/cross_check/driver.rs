@@ -20,7 +20,7 @@ use tokio::{
 use wade_graph::EventIndex;
 use wade_keys::Witnesses;
 use wade_protocol::Extension;
-use wade_rooms::{Forgeries, MAX_MODERATORS, Result, Room, Unchecked, View};
+use wade_rooms::{Forgeries, MAX_MODERATORS, OutboxIndex, Result, Room, Status, Unchecked, View};
 use wade_tasks::spawn_worker;
 
 use super::{
@@ -29,7 +29,7 @@ use super::{
     by_history, by_present,
     comparison::{Findings, Hearing, has_small_state},
     machine::{Candidate, Effect, Machine, PLAIN_PEERS_WAIT, Role},
-    roll_call::RollCall,
+    roll_call::{RollCall, TIME_TO_ANSWER},
 };
 use crate::peer_client::PeerClients;
 
@@ -106,6 +106,7 @@ impl Driver {
             disputes: sender,
         };
         spawn_worker("await witnesses", limit_waits_for_witnesses(room.clone()));
+        spawn_worker("hurry for messages", hurry_for_messages(room.clone(), handle.clone()));
         let (machine, roll_call, forgeries, out_since, later_servers) = Default::default();
         let mut driver = Self {
             us,
@@ -167,7 +168,9 @@ impl Driver {
         }
 
         let is_hurried = self.is_hurried.swap(false, Relaxed);
-        if status.awaits_witnesses && self.has_heard_enough(&candidates).await? {
+        let is_enough =
+            status.lacks_witnesses && self.has_heard_enough(&status, &candidates).await?;
+        if is_enough || status.awaits_witnesses && self.may_go_on(&candidates).await? {
             // What they have corrected must count first, and may name further witnesses.
             if !status.is_steady {
                 self.room.until(|status| status.is_steady).await;
@@ -175,8 +178,11 @@ impl Driver {
                 return Ok(());
             }
             self.machine.stop_hurrying();
-            return self.room.stop_awaiting_witnesses().await;
-        } else if status.awaits_witnesses && is_hurried {
+            return match is_enough {
+                true => self.room.stop_awaiting_witnesses().await,
+                false => self.room.go_on_without_witnesses().await,
+            };
+        } else if status.lacks_witnesses && is_hurried {
             self.machine.hurry();
         }
 
@@ -185,7 +191,7 @@ impl Driver {
             let additions = &status.additions;
             self.machine.hear_again(|event, server| additions.rests_on(event, server));
         }
-        let may_hold_up_a_witness = status.awaits_witnesses
+        let may_hold_up_a_witness = status.lacks_witnesses
             && matches!(&effect, Effect::Hear(it, _) | Effect::Settle(it) if it.role != Role::Vouched)
             && self.machine.next_witness(&candidates).is_some();
         if !may_hold_up_a_witness {
@@ -208,14 +214,27 @@ impl Driver {
     }
 
     /// Whether the room may serve joins and history (ruling 24, checking has an end).
-    async fn has_heard_enough(&self, candidates: &[Candidate]) -> Result<bool> {
-        if !self.machine.awaits_a_witness(candidates) {
+    async fn has_heard_enough(&self, status: &Status, candidates: &[Candidate]) -> Result<bool> {
+        let mut awaited = candidates.to_vec();
+        // At first a witness may deny the state only because it is behind.
+        awaited
+            .retain(|it| status.awaits_witnesses || !self.later_servers.contains_key(&it.server));
+        if !self.machine.awaits_a_witness(&awaited) {
             return Ok(true);
         }
+        awaited.retain(|it| {
+            !self.roll_call.is_absent(&it.server) && status.destinations.contains(&it.server)
+        });
+        Ok(self.machine.has_two_witnesses(candidates)
+            && !self.machine.awaits_a_witness(&awaited)
+            && self.room.read(View::is_open).await?)
+    }
+
+    /// Whether it may at least serve history, since it is open and only absent witnesses are left.
+    async fn may_go_on(&self, candidates: &[Candidate]) -> Result<bool> {
         let present = candidates.iter().filter(|it| !self.roll_call.is_absent(&it.server));
-        let is_enough_if_open = self.machine.unconfirmed(candidates).is_empty()
-            || !self.machine.awaits_a_witness(&Vec::from_iter(present.cloned()));
-        Ok(is_enough_if_open && self.room.read(View::is_open).await?)
+        Ok(!self.machine.awaits_a_witness(&Vec::from_iter(present.cloned()))
+            && self.room.read(View::is_open).await?)
     }
 
     /// A hearing that the room awaits is cut short when its witness turns out to be absent. The next
@@ -230,7 +249,7 @@ impl Driver {
         let mut hearing = pin!(self.hearing(witness).about(events, worth_a_list));
         if witness.role != Role::Vouched
             || self.roll_call.is_absent(&witness.server)
-            || !self.room.watch().borrow().awaits_witnesses
+            || !self.room.watch().borrow().lacks_witnesses
         {
             return hearing.await;
         }
@@ -361,12 +380,26 @@ impl Driver {
     }
 }
 
+/// Our users' messages reach [nobody else](View::gives_only_to_resident) until the witnesses are heard.
+async fn hurry_for_messages(room: Room, handle: Handle) {
+    let (mut status, mut seen_until) = (room.watch(), OutboxIndex::default());
+    loop {
+        let has_more =
+            |it: &Status| it.awaits_witnesses && it.outbox_floor.max(seen_until) < it.outbox_end;
+        let Ok(end) = status.wait_for(has_more).await.map(|it| it.outbox_end) else { return };
+        seen_until = end;
+        if room.read(View::gives_only_to_resident).await.unwrap_or(true) {
+            handle.hurry();
+        }
+    }
+}
+
 /// It runs beside the driver, which one silent witness can keep busy for longer.
 async fn limit_waits_for_witnesses(room: Room) {
     let mut status = room.watch();
     while until_overdue(&mut status, |status| status.awaits_witnesses).await.is_some() {
         tracing::info!(room = %room.id(), "it goes on without the witnesses that have not been heard");
-        room.stop_awaiting_witnesses().await.ok();
+        room.go_on_without_witnesses().await.ok();
     }
 }
 
@@ -388,7 +421,12 @@ pub(super) async fn until_overdue<S>(
 async fn try_history_in_a_hurry(room: Room, peer_clients: PeerClients, hurry: Arc<Notify>) {
     loop {
         hurry.notified().await;
-        if time::timeout(HEAD_START, room.until(|status| !status.awaits_witnesses)).await.is_ok() {
+        if time::timeout(HEAD_START, room.until(|status| !status.lacks_witnesses)).await.is_ok() {
+            continue;
+        }
+        if !room.status().awaits_witnesses && !has_its_resident(&room, &peer_clients).await {
+            tracing::info!(room = %room.id(), "its resident is gone, so it takes joins without the witnesses");
+            room.stop_awaiting_witnesses().await.ok();
             continue;
         }
         let sources = BTreeSet::from_iter(room.status().unchecked.values().cloned());
@@ -397,5 +435,14 @@ async fn try_history_in_a_hurry(room: Room, peer_clients: PeerClients, hurry: Ar
         {
             tracing::warn!(room = %room.id(), "its state cannot be checked: {error}");
         }
+    }
+}
+
+/// Whether the server that we joined through is still there for others to join through.
+async fn has_its_resident(room: &Room, peer_clients: &PeerClients) -> bool {
+    let Status { via, destinations, acl, .. } = room.status();
+    match via.first().filter(|&it| destinations.contains(it) && acl.allows(it)) {
+        Some(resident) => peer_clients.source(room, resident.clone()).is_up(TIME_TO_ANSWER).await,
+        None => false,
     }
 }

@@ -168,6 +168,11 @@ impl Machine {
         candidates.iter().any(|witness| self.cases.values().any(|case| case.awaits(witness)))
     }
 
+    /// Whether two witnesses have had their say on each supplied state as it is now.
+    pub(super) fn has_two_witnesses(&self, candidates: &[Candidate]) -> bool {
+        self.cases.values().all(|case| case.has_two_witnesses(candidates))
+    }
+
     /// The supplied states that are not yet [confirmed](TO_CONFIRM).
     pub(super) fn unconfirmed(&self, candidates: &[Candidate]) -> BTreeSet<EventIndex> {
         let open = self.cases.iter().filter(|(_, case)| !case.is_confirmed(candidates));
@@ -353,9 +358,13 @@ impl Case {
 
     /// Where witnesses have differed one of them is wrong, and no two are enough.
     fn is_confirmed(&self, candidates: &[Candidate]) -> bool {
+        self.has_two_witnesses(candidates) && self.correctors.is_empty() && !self.is_unresolved
+    }
+
+    fn has_two_witnesses(&self, candidates: &[Candidate]) -> bool {
         let agreeing = candidates.iter().filter(|it| it.role == Role::Vouched && !self.awaits(it));
         let apart = BTreeSet::from_iter(agreeing.map(|it| (!it.is_via).then_some(&it.server)));
-        apart.len() >= TO_CONFIRM && self.correctors.is_empty() && !self.is_unresolved
+        apart.len() >= TO_CONFIRM
     }
 
     /// Those in `role` that have not been asked in this round.

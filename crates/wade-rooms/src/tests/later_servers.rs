@@ -8,7 +8,7 @@ use wade_graph::Draft;
 use wade_store::{Sqlite, Store};
 
 use super::{
-    disclosure::{ada_says, is_sent, joined_partially, partial_room},
+    disclosure::{ada_says, is_sent, joined_partially, partial_room, partial_room_through},
     history_states::visibility,
     latecomers::{ADA, MALLORY, ada_joins, chatter, room},
     model::{FOUNDER, Model, draft, member, message},
@@ -129,7 +129,7 @@ fn our_message_is_not_given_to_a_later_server_whose_join_is_dated_before_it() {
 
     assert!(server.view().status().destinations.contains(server_name!("far")));
     assert_eq!(is_sent(&server, "far", &secret), [false; 2]);
-    assert!(!server.serves("far", &secret) && server.serves("rogue", &secret));
+    assert!(!server.serves("far", &secret) && server.serves("hub", &secret));
 }
 
 /// The resident may have hidden a stricter setting.
@@ -379,27 +379,33 @@ fn a_server_that_comes_back_is_given_only_what_we_say_from_then_on() {
     enters(&mut model, &mut server);
     server.restart();
 
-    assert!(server.serves("rogue", &secret) && !server.serves("far", &secret));
+    assert!(server.serves("hub", &secret) && !server.serves("far", &secret));
     assert_eq!(is_sent(&server, "far", &secret), [false; 2]);
 }
 
 /// Only the list says that Bob's server is in the room.
 #[test]
-fn a_server_that_a_witness_lists_is_given_what_we_say_next_whatever_our_clock_says() {
-    let (mut model, mut server) = partial_room();
-    server.engine.add_listed_servers(server_name!("hub"), &[owned_server_name!("far")]).unwrap();
-    server.run();
-    server.restart();
+fn a_server_that_a_witness_lists_is_given_what_we_say_next_only_in_an_open_room() {
+    for (is_open, (mut model, mut server)) in
+        [(true, joined_partially(room())), (false, partial_room())]
+    {
+        server
+            .engine
+            .add_listed_servers(server_name!("hub"), &[owned_server_name!("far")])
+            .unwrap();
+        server.run();
+        server.restart();
 
-    let said = ada_says(&mut model, &mut server);
+        let said = ada_says(&mut model, &mut server);
 
-    assert!(server.serves("far", &said));
-    assert_eq!(is_sent(&server, "far", &said), [true; 2]);
+        assert_eq!(server.serves("far", &said), is_open);
+        assert_eq!(is_sent(&server, "far", &said), [is_open; 2]);
+    }
 }
 
 /// The kick cannot be stored until the join that it ends has come, whose key may be slow.
-fn a_further_join_after_a_kick_that_waits() -> (Model, Server, OwnedEventId) {
-    let (mut model, mut server) = partial_room();
+fn a_further_join_after_a_kick_that_waits(resident: &str) -> (Model, Server, OwnedEventId) {
+    let (mut model, mut server) = partial_room_through(resident);
     let kick = model.add(member(FOUNDER, MALLORY, "leave"));
     let between = model.add(message(FOUNDER, "She is gone"));
     let join = model.add(member("@dee:newcomer", "@dee:newcomer", "join"));
@@ -411,7 +417,7 @@ fn a_further_join_after_a_kick_that_waits() -> (Model, Server, OwnedEventId) {
 #[test]
 fn a_further_join_does_not_lead_our_messages_past_a_kick_that_waits() {
     for does_it_come in [false, true] {
-        let (mut model, mut server, join) = a_further_join_after_a_kick_that_waits();
+        let (mut model, mut server, join) = a_further_join_after_a_kick_that_waits("rogue");
 
         server.engine.count_join(&join, server_name!("hub")).unwrap();
         server.run();
@@ -459,7 +465,7 @@ fn a_further_join_does_not_lead_our_messages_past_an_acl_that_waits() {
 #[test]
 #[should_panic(expected = "known issue: a further join waits behind a pending kick")]
 fn a_further_join_does_not_wait_for_another_servers_pending_kick() {
-    let (_, mut server, join) = a_further_join_after_a_kick_that_waits();
+    let (_, mut server, join) = a_further_join_after_a_kick_that_waits("hub");
 
     let counts = server.engine.count_join(&join, server_name!("hub")).unwrap();
 

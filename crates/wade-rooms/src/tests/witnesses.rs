@@ -644,3 +644,19 @@ fn an_estimate_for_a_messages_old_row_does_not_overrule_the_state_of_its_new_one
 
     assert!(seen_by_ada(&server).contains(&said));
 }
+
+#[test]
+fn the_state_is_interim_while_it_does_without_an_event_that_a_witness_has_listed() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let listed = model.add(topic(FOUNDER, "Lathes"));
+
+    server.engine.forgo(vec![model[&listed].event.hash()]);
+    server.run();
+    assert!(server.engine.status().is_interim());
+
+    server.push(&model, &listed);
+    assert!(server.engine.review_forgone().unwrap());
+    assert!(!server.engine.status().is_interim());
+}

@@ -53,7 +53,8 @@ pub struct Outgoing {
     event: Arc<Event>,
     /// With any redaction applied.
     copy: Disclosed,
-    basis: Basis,
+    /// `None` if the witnesses may correct it before it is used.
+    basis: Option<Basis>,
     is_for_every_member: bool,
 }
 
@@ -191,7 +192,12 @@ impl View {
     pub fn news(&self, event: Arc<Event>) -> Result<Outgoing> {
         let (basis, copy) = (self.basis(&event)?, self.whole(event.clone())?);
         let is_for_every_member = self.is_for_every_member(&event, &basis)?;
+        let basis = (!self.status.is_unwitnessed()).then_some(basis);
         Ok(Outgoing { event, copy, basis, is_for_every_member })
+    }
+
+    fn basis_of_news(&self, news: &Outgoing) -> Result<Basis> {
+        news.basis.map_or_else(|| self.basis(&news.event), Ok)
     }
 
     /// A new event, if `server` may read it. A member may read every change of state, as it could
@@ -200,7 +206,7 @@ impl View {
         if let Some(copy) = news.for_member(&self.status.destinations, &self.status.acl, server) {
             return Ok(Some(copy));
         }
-        let Outgoing { event, basis, .. } = news;
+        let (event, basis) = (&news.event, &self.basis_of_news(news)?);
         let may_read = match self.share(server, event, basis)? {
             Share::All => true,
             Share::Redacted if event.state_key().is_some() => self.is_open_to(server)?,
@@ -221,7 +227,12 @@ impl View {
         }
         match self.removal(server)? {
             Some(removal)
-                if !self.is_from_before(&removal, server, &news.event, &news.basis)? =>
+                if !self.is_from_before(
+                    &removal,
+                    server,
+                    &news.event,
+                    &self.basis_of_news(news)?,
+                )? =>
             {
                 Ok(None)
             }

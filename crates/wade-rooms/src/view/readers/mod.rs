@@ -24,4 +24,10 @@ impl View {
         let status = &self.status;
         is_open(self, status.state.known(), status.confirmed_state, &status.restrictions)
     }
+
+    /// Whether one peer's word is all that we have for who is in a room that is not open. Even a
+    /// witness may have left it. The resident has just shown that it is in, by taking our join.
+    pub fn gives_only_to_resident(&self) -> Result<bool> {
+        Ok(self.status.is_unwitnessed() && !self.is_open()?)
+    }
 }

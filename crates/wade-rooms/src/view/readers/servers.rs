@@ -123,6 +123,13 @@ impl View {
         let all_or = |is_allowed, otherwise| if is_allowed { Share::All } else { otherwise };
         let is_message = event.state_key().is_none() && !is_dummy(event);
         if is_message
+            && self.rests_on_one_peer(basis)
+            && self.gives_only_to_resident()?
+            && !self.is_resident(server)
+        {
+            return Ok(Share::Undecided);
+        }
+        if is_message
             && self.is_erased(event)
             && let Before::Known(then @ RoomState::Full(_)) = basis.before
             && then.known_on(self, server)?.joined == 0

@@ -35,7 +35,7 @@ impl View {
         Ok(state.tally(self, Prefix::server(server))?.joined > 0)
     }
 
-    pub(super) fn is_resident(&self, server: &ServerName) -> bool {
+    pub(in crate::view) fn is_resident(&self, server: &ServerName) -> bool {
         self.status.via.first().is_some_and(|resident| resident == server)
     }
 

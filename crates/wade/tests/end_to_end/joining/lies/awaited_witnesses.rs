@@ -128,3 +128,103 @@ async fn a_message_that_awaits_the_witnesses_is_not_denied_and_is_served_once_th
     witness.release();
     eventually("the message is served", async || (ask().await.status == 200).then_some(())).await;
 }
+
+/// The hub lists a server whose user it has banned, and hides the ban.
+#[tokio::test]
+async fn in_a_closed_room_plain_members_hear_a_newcomer_once_the_witnesses_have_confirmed_them() {
+    let mut scene = Scene::new(Speaks::PlainMatrix).await;
+    let Scene { world, hub, liar, witness, newcomer, room, ada, bob, cleo, .. } = &scene;
+    let (member, banned) = tokio::join!(Puppet::new(world), Puppet::new(world));
+    member.join(room, hub.name()).await;
+    banned.join(room, hub.name()).await;
+    let mut members = ada.state(room).await.into_iter();
+    let ((_, eve), join) = members.find(|((_, key), _)| key.ends_with(banned.name())).unwrap();
+    promote(ada, room, &cleo.id).await;
+    ada.set_state(room, "m.room.join_rules", json!({ "join_rule": "invite" })).await;
+    ada.post(&format!("/rooms/{room}/ban"), json!({ "user_id": eve })).await.ok();
+    ada.act(room, "invite", bob).await.ok();
+    scene.lie(scene.member_event(&eve).await, vec![join]).await;
+    let listed = json!([hub.name(), scene.honest.name(), member.name(), banned.name()]);
+    liar.falsify("/send_join/", move |answer| answer["servers_in_room"] = listed.clone());
+    [liar, witness].into_iter().for_each(|gate| gate.forbid(&["/backfill/"]));
+    [liar, witness].into_iter().for_each(|gate| gate.hold("/state"));
+
+    bob.join(room, hub.name()).await;
+    ada.sees(room, &bob.say(room, "Partial").await).await;
+    liar.stop_holding("/state");
+    newcomer.logs("the room has full state").await;
+    ada.sees(room, &bob.say(room, "Full").await).await;
+    has_membership(cleo, room, bob, "join").await;
+    scene.newcomer.crash_and_restart().await;
+    scene.witness.release();
+
+    for body in ["Partial", "Full"] {
+        member.is_pushed(|event| event["content"]["body"] == body).await;
+        assert!(banned.pushed().iter().all(|event| event["content"]["body"] != body));
+    }
+}
+
+/// The witness fails the roll call, so the newcomer goes on without it.
+async fn a_hidden_ban_and_a_dead_witness() -> (Scene, Server, User) {
+    let (mut scene, outside, eve) = a_hidden_ban_of_a_stranger().await;
+    scene.honest.kill();
+    scene.liar.forbid(&["/backfill/"]);
+    scene.bob.join(&scene.room, scene.hub.name()).await;
+    scene.newcomer.logs("the room has full state").await;
+    (scene, outside, eve)
+}
+
+#[tokio::test]
+async fn without_a_second_witness_joins_are_left_to_our_resident_until_that_is_gone() {
+    let (mut scene, outside, eve) = a_hidden_ban_and_a_dead_witness().await;
+
+    assert_ne!(eve.try_join(&scene.room, scene.newcomer.name()).await.status, 200);
+
+    scene.hub.kill();
+    let gus = outside.user("gus").await;
+    let joins = async || {
+        (gus.try_join(&scene.room, scene.newcomer.name()).await.status == 200).then_some(())
+    };
+    eventually("the last resident takes a join", joins).await;
+}
+
+#[tokio::test]
+async fn a_dead_witness_does_not_keep_out_whom_our_own_user_has_invited() {
+    let (scene, outside, _) = a_hidden_ban_and_a_dead_witness().await;
+    let Scene { newcomer, room, ada, bob, .. } = &scene;
+    let gus = outside.user("gus").await;
+    let mut levels = ada.content(room, "m.room.power_levels").await.ok();
+    levels["invite"] = 0.into();
+    bob.sees(room, &ada.set_state(room, "m.room.power_levels", levels).await).await;
+
+    bob.act(room, "invite", &gus).await.ok();
+
+    let joins = async || (gus.try_join(room, newcomer.name()).await.status == 200).then_some(());
+    eventually("the invitee is let in", joins).await;
+}
+
+#[tokio::test]
+async fn a_moderator_who_bears_out_the_resident_opens_no_room_while_an_honest_one_can_be_asked() {
+    let (scene, _outside, eve) = a_hidden_ban_of_a_stranger().await;
+    let Scene { world, hub, liar, witness, newcomer, room, ada, bob, cleo, .. } = &scene;
+    let (accomplice, echo) = world.gated(Speaks::PlainMatrix).await;
+    let dan = accomplice.user("dan").await;
+    dan.join(room, scene.honest.name()).await;
+    converge(&dan, ada, room).await;
+    let levels = json!({ "users": { &dan.id: 100, &cleo.id: 50 } });
+    ada.set_state(room, "m.room.power_levels", levels).await;
+    let last = ada.say(room, "Nothing to see").await;
+    tokio::join!(dan.sees(room, &last), cleo.sees(room, &last));
+    let ban = scene.member_event(&eve.id).await.remove(0);
+    echo.falsify("/state_ids/", move |answer| {
+        answer["pdu_ids"].as_array_mut().into_iter().for_each(|ids| ids.retain(|id| *id != ban));
+    });
+    [liar, witness, &echo].into_iter().for_each(|gate| gate.forbid(&["/backfill/"]));
+    bob.join(room, hub.name()).await;
+    newcomer.logs("the room has full state").await;
+    tokio::join!(has_membership(&dan, room, bob, "join"), has_membership(cleo, room, bob, "join"));
+
+    assert_ne!(eve.try_join(room, newcomer.name()).await.status, 200);
+
+    newcomer.logs(CORRECTED).await;
+}
