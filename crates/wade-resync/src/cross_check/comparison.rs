@@ -244,7 +244,8 @@ impl Hearing {
         if corrected > 0 {
             tracing::warn!(%room, %witness, %event, corrected, "a witness has corrected the state that a peer supplied");
         }
-        if let unresolved @ 1.. = differing - corrected {
+        // A correction can also change slots in which we agreed.
+        if let unresolved @ 1.. = differing.saturating_sub(corrected) {
             tracing::warn!(%room, %witness, %event, unresolved, "a witness differs from us, and cannot prove us wrong");
         }
         self.findings.is_unresolved |= differing > corrected || has_rejected;

@@ -18,9 +18,11 @@ use crate::{
 /// When one in this many of a state's events is lacking, they are all asked for at once.
 const WORTH_THE_WHOLE: usize = 10;
 /// If a server cannot give them at once, up to this many are asked for one by one. Synapse answers
-/// ten such requests a second, so for more it is better to try other servers without delay.
+/// ten such requests a second, so for more it is better to try other servers soon.
 const WORTH_FETCHING_SINGLY: usize = 20_000;
 const SINGLY_PER_ATTEMPT: usize = 500;
+/// No other server may do better, so each attempt still gets somewhere.
+const SINGLY_IN_PASSING: usize = 100;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Heard {
@@ -289,10 +291,11 @@ impl PeerClient {
     async fn fetch_some_singly(&self, state: &Arc<StateIds>) -> Result<()> {
         let state = state.clone();
         let lacking = self.room.read(move |view| view.not_held(&state)).await?;
-        if lacking.len() > WORTH_FETCHING_SINGLY {
-            return Ok(());
-        }
-        let some = lacking.iter().take(SINGLY_PER_ATTEMPT).map(EventHash::event_id).collect();
+        let some = lacking
+            .iter()
+            .take(share_of_an_attempt(lacking.len()))
+            .map(EventHash::event_id)
+            .collect();
         self.hold(self.fetch(some).await?).await
     }
 
@@ -318,4 +321,19 @@ impl PeerClient {
 fn is_too_much_for_it(failure: &Failure) -> bool {
     matches!(failure, Failure::Peer(_, wade_net::Error::TimedOut))
         || failure.anybodys_refusal().is_some_and(|it| it.status.is_server_error())
+}
+
+fn share_of_an_attempt(lacking: usize) -> usize {
+    if lacking > WORTH_FETCHING_SINGLY { SINGLY_IN_PASSING } else { SINGLY_PER_ATTEMPT }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::share_of_an_attempt;
+
+    #[test]
+    fn a_huge_state_that_nobody_serves_whole_is_fetched_in_the_end() {
+        let attempt = |lacking: usize, _| lacking.saturating_sub(share_of_an_attempt(lacking));
+        assert_eq!((0..2000).fold(200_000, attempt), 0);
+    }
 }
