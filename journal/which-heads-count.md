@@ -58,6 +58,10 @@ We tried letting the lower user give way: a server was not outside if it had a m
 But anybody whom the levels merely name could enter a closed room by old parents, and an upgrade copies the levels with every name in them. A banned user could reset the state too, if their server had such a name.
 Both are now among the attacks in `tests/outsiders/attacks.rs`. That was worse than the defect, so we took it out.
 
+We also tried letting rank decide: a server gave up its heads for a branch that has it out, if that has the most powerful joined user by the levels that both have. The two servers then agreed.
+But a user whom the levels name above every member took a closed room, by a join and a ban on old parents. So we took that out too, and
+`an_outsider_who_outranks_every_member_does_not_take_a_closed_room_by_banning_them` keeps the attack.
+
 ### Why no rule mends that
 
 In that story Bob closes the room. Ada, whom the power levels name above him, joins through a resident that then dies, and bans him. On real servers each then holds the closing, the join and the ban,

@@ -5,7 +5,7 @@ use serde_json::json;
 use wade_graph::{Draft, EventHash, RoomVersion, Trust};
 
 use super::{
-    latecomers::{MALLORY, ada_joins, follow},
+    latecomers::{ADA, MALLORY, ada_joins, follow},
     model::{FOUNDER, Model, RECENT_VERSIONS, draft, member, message, reissued, topic},
     oracle::WholeState,
     server::Server,
@@ -75,6 +75,14 @@ impl Scene {
         scene
     }
 
+    /// Mallory follows her bait with a message that lacks no parent, so that her branch counts.
+    fn hears_her_go_on(&mut self) {
+        let Self { server, model } = self;
+        let bait = model.order.iter().rfind(|id| model[*id].event.sender() == MALLORY).cloned();
+        let next = model.add_after(message(MALLORY, "And more"), bait.as_slice(), &[]);
+        server.push(model, &next);
+    }
+
     fn hears_a_stranger(&mut self) {
         self.server.compare(&self.model, Trust::Stranger, |id| self.model[id].before.clone());
     }
@@ -97,6 +105,7 @@ fn a_ban_that_a_stale_state_has_undone_comes_back_on_the_word_of_any_member_that
     for version in RECENT_VERSIONS {
         for fork in [Fork::Feigned, Fork::FeignedAndBackdated] {
             let mut scene = Scene::with_a_stale_state(version, fork);
+            scene.hears_her_go_on();
             scene.server.restart();
 
             scene.hears_a_stranger();
@@ -121,6 +130,7 @@ fn a_ban_comes_back_that_a_stale_state_from_before_its_targets_join_has_undone()
         assert!(server.is_told_state(model, &bait, &stale, "rogue"));
         let demotion = model.add_after(model.levels(FOUNDER, json!({})), &ban, &[]);
         server.push(model, &demotion);
+        scene.hears_her_go_on();
         assert!(scene.state().values().any(|id| *id == join), "{version:?}");
 
         scene.hears_a_stranger();
@@ -220,6 +230,7 @@ fn a_word_that_adds_nothing_to_a_known_parent_has_the_outcome_of_a_true_fork_fro
         let mut scene = Scene::new(version);
 
         hears_of_a_branch_that_has_lost(&mut scene, message(MALLORY, "Withheld"));
+        scene.hears_her_go_on();
 
         assert!(scene.state() == scene.model.current(), "{version:?}");
     }
@@ -229,6 +240,7 @@ fn a_word_that_adds_nothing_to_a_known_parent_has_the_outcome_of_a_true_fork_fro
 fn a_true_fork_behind_a_gap_undoes_the_ban_as_it_does_everywhere() {
     for version in RECENT_VERSIONS {
         let mut scene = Scene::with_a_stale_state(version, Fork::True);
+        scene.hears_her_go_on();
 
         scene.hears_a_stranger();
 
@@ -255,14 +267,50 @@ fn once_its_gap_is_filled_no_member_brings_that_ban_back() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a stale state undoes a ban once its sender is demoted")]
 fn a_stale_state_undoes_no_ban_though_nobody_contradicts_it() {
-    let scene = Scene::with_a_stale_state(RoomVersion::V11, Fork::Feigned);
+    for version in RECENT_VERSIONS {
+        let mut scene = Scene::with_a_stale_state(version, Fork::Feigned);
+        let banned = scene.model.current();
+        assert!(scene.state() == banned, "{version:?}");
+
+        scene.server.engine.reauthorize_from(crate::LogIndex::start_of(1));
+        scene.server.run();
+        scene.server.restart();
+        scene.server.merge_any_fork(&mut scene.model);
+        scene.server.send(&mut scene.model, message(ADA, "Hello")).unwrap();
+
+        assert!(scene.state() == banned, "{version:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a stale state undoes a ban once its sender is demoted")]
+fn a_stale_state_undoes_no_ban_though_its_teller_builds_on_it() {
+    let mut scene = Scene::with_a_stale_state(RoomVersion::V11, Fork::Feigned);
+
+    scene.hears_her_go_on();
 
     assert!(
         scene.state() == scene.model.current(),
         "known issue: a stale state undoes a ban once its sender is demoted"
     );
+}
+
+#[test]
+fn a_true_fork_with_a_stale_state_counts_once_its_parent_comes_or_a_witness_tells_that_state() {
+    for has_parent in [true, false] {
+        let mut scene = Scene::with_a_stale_state(RoomVersion::V11, Fork::True);
+        assert!(scene.state() != scene.model.current());
+
+        let Scene { server, model } = &mut scene;
+        let [.., withheld, bait, _] = &model.order[..] else { unreachable!() };
+        match has_parent {
+            true => server.push(model, withheld),
+            false => server.supply_state(model, bait),
+        }
+
+        assert!(scene.state() == scene.model.current(), "{has_parent}");
+    }
 }
 
 #[test]

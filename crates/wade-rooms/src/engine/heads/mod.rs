@@ -7,5 +7,6 @@ pub(super) mod non_members;
 pub(super) mod removed_senders;
 pub(super) mod resolve;
 pub(super) mod room_heads;
+mod stale_guesses;
 pub(super) mod tips;
 mod traced;

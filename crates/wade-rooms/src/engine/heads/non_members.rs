@@ -104,7 +104,10 @@ impl Engine {
         Ok(self.heads.indexes().next().is_some()
             && !self.heads.behind().contains(&event.hash())
             && (mode != AuthMode::Full || current != result.before)
-            && !self.lets_in(mode, current, event)?)
+            && (!self.lets_in(mode, current, event)?
+                || mode == AuthMode::Full
+                    && self.is_guessed_message(event)?
+                    && self.is_stale_guess(result.before, current)?))
     }
 
     /// Spares a re-authorization the resolution of its `heads` for nearly every event.
@@ -208,6 +211,7 @@ impl Engine {
             let tip = self.buffer.event(tip)?;
             // One that was readmitted just now may descend from it.
             if self.tips.lasting().server_of(tip.hash()).is_some()
+                && !self.is_guessed_message(&tip)?
                 && (self.has_server_of(state, &tip)?
                     || (self.follows_a_head(&tip)?
                         || self.enters_as_it_would_now(state, &tip)?

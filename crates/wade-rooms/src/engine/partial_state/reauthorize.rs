@@ -338,6 +338,16 @@ impl Engine {
                 return self.keep_outside(&event);
             }
         }
+        if counts
+            && !is_behind
+            && reauth.heads.indexes().next().is_some()
+            && self.is_guessed_message(&event)?
+        {
+            let Some(current) = self.state_so_far(reauth)? else { return Ok(()) };
+            if self.is_stale_guess(auth_result.before, current)? {
+                return self.keep_outside(&event);
+            }
+        }
         if counts || is_behind {
             if counts
                 && self.claims_power_to_redact(&event)?
