@@ -230,8 +230,7 @@ impl PeerClient {
         let question = Question::Event(id.clone(), Copies::Intact);
         let unless_fine = move |view: &View| -> Result<_> {
             let Some(event) = view.find(&id)? else { return Ok(Err(is_overdue)) };
-            let is_fine =
-                view.has_intact(&id)? || view.shown(event.clone())?.redacted_because.is_some();
+            let is_fine = view.has_intact(&id)? || view.may_stay_stripped(&event)?;
             let (author, is_for_us) =
                 (event.sender().server_name().to_owned(), view.is_visible_to_us(&event)?);
             // Where history is not shared, all that came before our join is rightly redacted.

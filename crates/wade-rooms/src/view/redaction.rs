@@ -118,6 +118,13 @@ impl View {
         Ok(redacted)
     }
 
+    /// Whether `event` is redacted, and we need no more of it. A redaction applies all the same, so we need its target.
+    pub fn may_stay_stripped(&self, event: &Event) -> Result<bool> {
+        Ok(self.cache.redaction_of(event)?.is_some()
+            && (!event.is_redaction()
+                || self.store().target_of(self.number(), event.index)?.is_some()))
+    }
+
     /// Whether it is a redaction from our absence that has come without its target. A server that joined
     /// after that target cannot tell that we are owed it whole, but its own server can.
     pub fn may_redact_what_we_hold(&self, event: &Event) -> Result<bool> {

@@ -116,7 +116,7 @@ impl View {
             if !self.has_intact(id)?
                 && let Some(event) = self.find(id)?
                 && self.meta(event.index)?.log_index.is_some()
-                && self.shown(event.clone())?.redacted_because.is_none()
+                && !self.may_stay_stripped(&event)?
                 && (self.is_visible_to_us(&event)? || self.may_redact_what_we_hold(&event)?)
             {
                 lacking.push(event);

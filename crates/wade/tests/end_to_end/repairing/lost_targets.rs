@@ -34,9 +34,13 @@ async fn a_redaction_that_comes_stripped_takes_its_own_target_and_no_other() {
         let redaction = redact(&ada, room, &secret, content).await;
         redact(&ada, room, &redaction, json!({})).await;
         for route in ["/backfill/", "/event/"] {
-            gate.falsify(route, |answer| {
+            let secret = secret.clone();
+            gate.falsify(route, move |answer| {
                 for event in answer["pdus"].as_array_mut().unwrap() {
-                    event.as_object_mut().unwrap().remove("redacts");
+                    event
+                        .as_object_mut()
+                        .unwrap()
+                        .retain(|key, value| key != "redacts" || *value != secret);
                 }
             });
         }
