@@ -23,7 +23,7 @@ if a resident confirms their join for an hour, passes its parents to nobody, and
 **Its messages.** A Wade member is handed the join and the messages under it, and shows those once nobody can tell their state. But if their sender had joined afresh by then, they were too late for a timeline,
 and nothing else is shown without a state. Now they go into `/messages`, if the current state allows them (`a_message_is_shown_once_though_its_senders_join_was_lost_and_made_again`).
 
-**What is left.** A plain server never gets them. And among real servers of which only those two lived, the member was still seeking the message's state after eleven minutes, and had not shown it.
+**What is left.** A plain server never gets them. And among real servers of which only those two lived, the member took 13 minutes to give up on the state and show the message.
 
 ## What failed
 
