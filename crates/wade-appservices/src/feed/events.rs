@@ -180,14 +180,16 @@ impl<'a> Window<'a> {
             && self.view.live_entry(event.index)?.is_none())
     }
 
-    /// Whether `event` is no longer its user's, and is or led to an exit that came from outside the
-    /// room's graph before this window. A rejoin gives such events rows.
+    /// Whether `event` is or led to an exit that came from outside the room's graph before this
+    /// window. A rejoin gives such events rows.
     fn has_ended_outside(&self, event: &Event) -> Result<bool> {
         let Some(user) = event.target().filter(|it| self.appservice.has_user(it)) else {
             return Ok(false);
         };
         let record = self.view.membership(user)?;
-        let record = record.filter(|it| it.event_id.as_deref() != Some(event.id()));
+        // In a room that we follow, an exit from outside may have been left to the graph.
+        let is_followed = self.view.status().is_live();
+        let record = record.filter(|it| !is_followed || it.event_id.as_deref() != Some(event.id()));
         let exit = record.and_then(|record| record.outside_exit);
         let exit = exit.filter(|(_, position)| *position <= self.positions.start);
         let Some(exit) = exit.map(|(id, _)| self.view.find(&id)).transpose()?.flatten() else {
