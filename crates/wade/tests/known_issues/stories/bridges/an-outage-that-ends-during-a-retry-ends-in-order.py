@@ -1,5 +1,5 @@
 """A bridge's database is away, so it answers 500 to each event, after 0.3 s. Ada sends eight messages, and then the room is
-quiet. The database comes back while Wade is trying the fifth again. The bridge must get them in order. In the control it comes back between two tries."""
+quiet. The database comes back a second after Wade has begun to try again. The bridge must get them in order. In the control it comes back between two tries."""
 
 import asyncio
 import time
