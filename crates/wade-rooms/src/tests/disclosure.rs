@@ -720,3 +720,18 @@ fn in_a_public_room_a_banned_users_join_counts_until_our_state_is_full() {
         !server.shown(Display::Quiet).contains(&again) && !server.view().is_open_to(far).unwrap()
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: a newcomer's topic goes to all who are listed")]
+fn a_closed_rooms_new_topic_is_not_given_to_a_server_on_the_residents_word_alone() {
+    let mut model = room();
+    model.add(model.levels(FOUNDER, json!({ADA: 50})));
+    model.add(visibility("joined"));
+    model.add(member(MALLORY, MALLORY, "leave"));
+    let (mut model, mut server) = joined_partially(model);
+
+    let secret = server.send(&mut model, topic(ADA, "A secret")).unwrap();
+
+    let is_served = server.serves("rogue", &secret);
+    assert!(!is_served, "known issue: a newcomer's topic goes to all who are listed");
+}

@@ -310,3 +310,30 @@ fn only_after_an_absence_and_on_a_third_servers_word_do_levels_count_as_redacted
         assert_eq!([first, second].map(|it| counts(&server, &model, &it)), [are_stripped; 2]);
     }
 }
+
+/// The levels' own server was never away, and would have had their redaction.
+#[test]
+#[should_panic(expected = "known issue: one witness has the levels count as redacted")]
+fn one_witness_does_not_strip_the_levels_against_the_word_of_their_own_server() {
+    let mut model = Model::new(RoomVersion::V10, 1);
+    model.add(member(MALLORY, MALLORY, "join"));
+    let mut levels = model.levels(FOUNDER, json!({MALLORY: 50}));
+    levels.content.insert("invite".into(), ruma::Int::from(80).into());
+    model.add(levels);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let leave = leaves(&mut server, &mut model, ADA);
+    returns(&mut server, &mut model, &[leave]);
+    server.resync(&model);
+    let invite = model.add(member(MALLORY, "@eve:far", "invite"));
+    server.push(&model, &invite);
+
+    let truth = model[&invite].after.values().filter_map(|id| EventHash::of(id));
+    let lie = truth.clone().chain(EventHash::of(&invite)).collect();
+    server.engine.hear_on_levels(&lie, "far".try_into().unwrap()).unwrap();
+    server.engine.hear_on_levels(&truth.collect(), "hub".try_into().unwrap()).unwrap();
+    server.run();
+
+    let counts = counts(&server, &model, &invite);
+    assert!(!counts, "known issue: one witness has the levels count as redacted");
+}
