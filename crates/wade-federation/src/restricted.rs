@@ -74,14 +74,10 @@ async fn current(rooms: &Rooms, id: &RoomId) -> Option<Room> {
     (has_caught_up && status.local_members > 0 && !status.state.is_partial()).then_some(room)
 }
 
-/// Whether the room is restricted, and no user of `server` can authorize a join.
-pub(super) fn is_closed_through(view: &View, server: &ServerName) -> Result<bool> {
-    Ok(restriction(view)?.is_some() && inviter_among(view, Prefix::server(server))?.is_none())
-}
-
-/// The content of the join rules, if the room is restricted.
-fn restriction(view: &View) -> Result<Option<Value>> {
-    let rules = view.status().state.event(view, StateEventType::RoomJoinRules)?;
+/// `None` if no restriction applies to `user`.
+fn rooms_that_admit(view: &View, user: &UserId) -> Result<Option<Vec<OwnedRoomId>>> {
+    let state = view.status().state;
+    let rules = state.event(view, StateEventType::RoomJoinRules)?;
     let rules: Value = rules.and_then(|event| event.content_as()).unwrap_or_default();
     let version = &view.version().rules().authorization;
     let is_restricted = match rules["join_rule"].as_str() {
@@ -89,16 +85,12 @@ fn restriction(view: &View) -> Result<Option<Value>> {
         Some("knock_restricted") => version.knock_restricted_join_rule,
         _ => false,
     };
-    Ok(is_restricted.then_some(rules))
-}
-
-/// `None` if no restriction applies to `user`.
-fn rooms_that_admit(view: &View, user: &UserId) -> Result<Option<Vec<OwnedRoomId>>> {
-    let Some(rules) = restriction(view)? else { return Ok(None) };
-    if matches!(
-        view.status().state.known_membership(view, user)?,
-        Some(Membership::Join | Membership::Invite | Membership::Ban)
-    ) {
+    if !is_restricted
+        || matches!(
+            state.known_membership(view, user)?,
+            Some(Membership::Join | Membership::Invite | Membership::Ban)
+        )
+    {
         return Ok(None);
     }
     let conditions = rules["allow"].as_array().into_iter().flatten();
@@ -109,24 +101,22 @@ fn rooms_that_admit(view: &View, user: &UserId) -> Result<Option<Vec<OwnedRoomId
 /// One of our users who is in the room and may invite.
 async fn authoriser(room: &Room, us: &ServerName) -> Result<OwnedUserId> {
     let ours = Prefix::server(us);
-    let why = "No user of this server may invite to the room";
-    let inviter = room.read(move |view| inviter_among(view, ours)).await?;
-    Ok(inviter.ok_or_else(|| MatrixError::bad_request(ErrorCode::UnableToGrantJoin, why))?)
-}
-
-fn inviter_among(view: &View, members: Prefix) -> Result<Option<OwnedUserId>> {
-    let state = view.status().state.known();
-    let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
-    let levels = slots.into_iter().filter_map(|slot| state.event(view, slot).transpose());
-    let levels: AuthEvents = levels.collect::<wade_rooms::Result<_>>()?;
-    for entry in state.entries(view, members) {
-        let entry = entry?;
-        if entry.membership == Some(Membership::Join)
-            && let Some(user) = view.event(entry.event)?.target()
-            && levels.may_invite(view.version(), user)
-        {
-            return Ok(Some(user.to_owned()));
+    room.read(move |view| {
+        let state = view.status().state.known();
+        let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
+        let levels = slots.into_iter().filter_map(|slot| state.event(view, slot).transpose());
+        let levels: AuthEvents = levels.collect::<wade_rooms::Result<_>>()?;
+        for entry in state.entries(view, ours) {
+            let entry = entry?;
+            if entry.membership == Some(Membership::Join)
+                && let Some(user) = view.event(entry.event)?.target()
+                && levels.may_invite(view.version(), user)
+            {
+                return Ok(user.to_owned());
+            }
         }
-    }
-    Ok(None)
+        let why = "No user of this server may invite to the room";
+        Err(MatrixError::bad_request(ErrorCode::UnableToGrantJoin, why).into())
+    })
+    .await
 }

@@ -31,7 +31,7 @@ use std::{collections::HashMap, time::Duration};
 
 use ruma::{OwnedRoomId, OwnedServerName};
 use tokio::{sync::mpsc, time};
-use wade_rooms::{Room, Rooms, Status};
+use wade_rooms::{Room, Rooms};
 use wade_tasks::spawn_service;
 
 use self::driver::{Driver, Handle};
@@ -66,19 +66,10 @@ impl CrossChecks {
     /// If `room` [awaits witnesses](wade_rooms::Status::awaits_witnesses), has them asked at once and
     /// waits a moment. Says whether they have been heard.
     pub async fn hear_witnesses(&self, room: &Room) -> bool {
-        self.hurry_while(room, |status| status.awaits_witnesses).await
-    }
-
-    /// The same if it [lacks them](wade_rooms::Status::lacks_witnesses), though the wait has run out.
-    pub async fn hear_late_witnesses(&self, room: &Room) -> bool {
-        self.hurry_while(room, |status| status.lacks_witnesses).await
-    }
-
-    async fn hurry_while(&self, room: &Room, waits: fn(&Status) -> bool) -> bool {
-        if waits(&room.watch().borrow()) {
+        if room.watch().borrow().awaits_witnesses {
             self.0.try_send((room.clone(), Request::Hurry)).ok();
         }
-        time::timeout(HEAR_WITNESSES, room.until(|status| !waits(status))).await.is_ok()
+        time::timeout(HEAR_WITNESSES, room.until(|status| !status.awaits_witnesses)).await.is_ok()
     }
 }
 

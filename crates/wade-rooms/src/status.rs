@@ -104,8 +104,6 @@ pub struct Status {
     /// The state is full, but some witness has yet to be heard on the state at our join. That may lack
     /// a ban or a stricter history visibility, so we let no server in, and share no history.
     pub awaits_witnesses: bool,
-    /// The same, but no timer ends it. Meanwhile we leave other servers' joins to our own resident.
-    pub lacks_witnesses: bool,
     /// The participations whose history must be [backfilled](crate::Room::backfill) though no user
     /// asks for it, latest first. A branch that we are owed may have forked before any of our joins.
     pub to_backfill: Vec<u32>,

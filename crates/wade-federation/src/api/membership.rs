@@ -18,7 +18,7 @@ use serde_json::{
     Value, json,
     value::{RawValue, to_raw_value},
 };
-use wade_graph::{Draft, Event, Graph, Identity, Membership, Prefix};
+use wade_graph::{Draft, Event, Identity, Membership};
 use wade_http::{Incoming, Json, JsonStream, MatrixError};
 use wade_keys::{KeyRing, Route, WayIn, verify::Verifier};
 use wade_limits::Address;
@@ -179,34 +179,12 @@ impl Resident {
         room: &Room,
         origin: &ServerName,
     ) -> Result<()> {
-        let status = room.status();
-        let may_enter = if !status.lacks_witnesses || status.destinations.contains(origin) {
-            true
-        } else if self.is_only_way_in(room, origin).await? {
-            self.cross_checks.hear_witnesses(room).await
+        let is_in = room.watch().borrow().destinations.contains(origin);
+        if is_in || self.cross_checks.hear_witnesses(room).await {
+            Ok(())
         } else {
-            self.cross_checks.hear_late_witnesses(room).await
-        };
-        if may_enter { Ok(()) } else { Err(still_joining()) }
-    }
-
-    /// Whether `origin` cannot be left to ask our own resident. Whom our user has invited may know of no
-    /// other server, and a restricted room needs one that may invite.
-    async fn is_only_way_in(&self, room: &Room, origin: &ServerName) -> Result<bool> {
-        let theirs = Prefix::server(origin);
-        room.read(move |view| {
-            let status = view.status();
-            for entry in status.state.known().entries(view, theirs) {
-                let entry = entry?;
-                if entry.membership == Some(Membership::Invite)
-                    && view.event(entry.event)?.sender().server_name() == status.us
-                {
-                    return Ok(true);
-                }
-            }
-            status.via.first().map_or(Ok(true), |it| restricted::is_closed_through(view, it))
-        })
-        .await
+            Err(still_joining())
+        }
     }
 
     async fn join_template(

@@ -29,7 +29,7 @@ use super::{
     by_history, by_present,
     comparison::{Findings, Hearing, has_small_state},
     machine::{Candidate, Effect, Machine, PLAIN_PEERS_WAIT, Role},
-    roll_call::{RollCall, TIME_TO_ANSWER},
+    roll_call::RollCall,
 };
 use crate::peer_client::PeerClients;
 
@@ -168,9 +168,7 @@ impl Driver {
         }
 
         let is_hurried = self.is_hurried.swap(false, Relaxed);
-        let is_enough =
-            status.lacks_witnesses && self.has_heard_enough(&status, &candidates).await?;
-        if is_enough || status.awaits_witnesses && self.may_go_on(&candidates).await? {
+        if status.awaits_witnesses && self.has_heard_enough(&candidates).await? {
             // What they have corrected must count first, and may name further witnesses.
             if !status.is_steady {
                 self.room.until(|status| status.is_steady).await;
@@ -178,11 +176,8 @@ impl Driver {
                 return Ok(());
             }
             self.machine.stop_hurrying();
-            return match is_enough {
-                true => self.room.stop_awaiting_witnesses().await,
-                false => self.room.go_on_without_witnesses().await,
-            };
-        } else if status.lacks_witnesses && is_hurried {
+            return self.room.stop_awaiting_witnesses().await;
+        } else if status.awaits_witnesses && is_hurried {
             self.machine.hurry();
         }
 
@@ -191,7 +186,7 @@ impl Driver {
             let additions = &status.additions;
             self.machine.hear_again(|event, server| additions.rests_on(event, server));
         }
-        let may_hold_up_a_witness = status.lacks_witnesses
+        let may_hold_up_a_witness = status.awaits_witnesses
             && matches!(&effect, Effect::Hear(it, _) | Effect::Settle(it) if it.role != Role::Vouched)
             && self.machine.next_witness(&candidates).is_some();
         if !may_hold_up_a_witness {
@@ -214,27 +209,16 @@ impl Driver {
     }
 
     /// Whether the room may serve joins and history (ruling 24, checking has an end).
-    async fn has_heard_enough(&self, status: &Status, candidates: &[Candidate]) -> Result<bool> {
-        let mut awaited = candidates.to_vec();
-        // At first a witness may deny the state only because it is behind.
-        awaited
-            .retain(|it| status.awaits_witnesses || !self.later_servers.contains_key(&it.server));
-        if !self.machine.awaits_a_witness(&awaited) {
+    async fn has_heard_enough(&self, candidates: &[Candidate]) -> Result<bool> {
+        if !self.machine.awaits_a_witness(candidates) {
             return Ok(true);
         }
+        let (mut awaited, members) = (candidates.to_vec(), self.room.status().destinations);
+        let has_two = self.machine.has_two_witnesses(candidates);
         awaited.retain(|it| {
-            !self.roll_call.is_absent(&it.server) && status.destinations.contains(&it.server)
+            !self.roll_call.is_absent(&it.server) && (!has_two || members.contains(&it.server))
         });
-        Ok(self.machine.has_two_witnesses(candidates)
-            && !self.machine.awaits_a_witness(&awaited)
-            && self.room.read(View::is_open).await?)
-    }
-
-    /// Whether it may at least serve history, since it is open and only absent witnesses are left.
-    async fn may_go_on(&self, candidates: &[Candidate]) -> Result<bool> {
-        let present = candidates.iter().filter(|it| !self.roll_call.is_absent(&it.server));
-        Ok(!self.machine.awaits_a_witness(&Vec::from_iter(present.cloned()))
-            && self.room.read(View::is_open).await?)
+        Ok(!self.machine.awaits_a_witness(&awaited) && self.room.read(View::is_open).await?)
     }
 
     /// A hearing that the room awaits is cut short when its witness turns out to be absent. The next
@@ -249,7 +233,7 @@ impl Driver {
         let mut hearing = pin!(self.hearing(witness).about(events, worth_a_list));
         if witness.role != Role::Vouched
             || self.roll_call.is_absent(&witness.server)
-            || !self.room.watch().borrow().lacks_witnesses
+            || !self.room.watch().borrow().awaits_witnesses
         {
             return hearing.await;
         }
@@ -399,7 +383,7 @@ async fn limit_waits_for_witnesses(room: Room) {
     let mut status = room.watch();
     while until_overdue(&mut status, |status| status.awaits_witnesses).await.is_some() {
         tracing::info!(room = %room.id(), "it goes on without the witnesses that have not been heard");
-        room.go_on_without_witnesses().await.ok();
+        room.stop_awaiting_witnesses().await.ok();
     }
 }
 
@@ -421,12 +405,7 @@ pub(super) async fn until_overdue<S>(
 async fn try_history_in_a_hurry(room: Room, peer_clients: PeerClients, hurry: Arc<Notify>) {
     loop {
         hurry.notified().await;
-        if time::timeout(HEAD_START, room.until(|status| !status.lacks_witnesses)).await.is_ok() {
-            continue;
-        }
-        if !room.status().awaits_witnesses && !has_its_resident(&room, &peer_clients).await {
-            tracing::info!(room = %room.id(), "its resident is gone, so it takes joins without the witnesses");
-            room.stop_awaiting_witnesses().await.ok();
+        if time::timeout(HEAD_START, room.until(|status| !status.awaits_witnesses)).await.is_ok() {
             continue;
         }
         let sources = BTreeSet::from_iter(room.status().unchecked.values().cloned());
@@ -435,14 +414,5 @@ async fn try_history_in_a_hurry(room: Room, peer_clients: PeerClients, hurry: Ar
         {
             tracing::warn!(room = %room.id(), "its state cannot be checked: {error}");
         }
-    }
-}
-
-/// Whether the server that we joined through is still there for others to join through.
-async fn has_its_resident(room: &Room, peer_clients: &PeerClients) -> bool {
-    let Status { via, destinations, acl, .. } = room.status();
-    match via.first().filter(|&it| destinations.contains(it) && acl.allows(it)) {
-        Some(resident) => peer_clients.source(room, resident.clone()).is_up(TIME_TO_ANSWER).await,
-        None => false,
     }
 }

@@ -9,7 +9,7 @@ use wade_tasks::spawn;
 use crate::peer_client::PeerClient;
 
 /// Ruling 24, checking has an end.
-pub(super) const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
+const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
 
 /// The witnesses that have been called, and whether each is known to be absent. Clones share that.
 #[derive(Clone, Default)]

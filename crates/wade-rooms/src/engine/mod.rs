@@ -403,7 +403,6 @@ impl Engine {
             forgone: Arc::clone(&self.supplied.forgone),
             stripped: self.stripped.sought(),
             has_doubtful_levels: !self.supplied.doubtful_levels.is_empty(),
-            lacks_witnesses: self.supplied.lacks_witnesses() && !self.join.is_partial(),
             awaits_witnesses: self.supplied.awaits_witnesses() && !self.join.is_partial(),
             to_backfill: self.to_backfill(),
             forgeries: self.forgeries.clone(),

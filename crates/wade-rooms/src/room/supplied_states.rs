@@ -200,12 +200,7 @@ impl Room {
         self.update(move |engine| engine.end_check(supplied, &suspects)).await
     }
 
-    /// Ends [`crate::Status::awaits_witnesses`] alone.
-    pub async fn go_on_without_witnesses(&self) -> Result<()> {
-        self.update(Engine::go_on_without_witnesses).await
-    }
-
-    /// Ends [`crate::Status::awaits_witnesses`] and [`crate::Status::lacks_witnesses`].
+    /// Ends [`crate::Status::awaits_witnesses`].
     pub async fn stop_awaiting_witnesses(&self) -> Result<()> {
         self.update(Engine::stop_awaiting_witnesses).await
     }

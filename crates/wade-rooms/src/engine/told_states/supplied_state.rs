@@ -40,8 +40,6 @@ pub(crate) struct SuppliedStates {
     unchecked: Saved<Unchecked>,
     /// See [`crate::Status::awaits_witnesses`].
     awaits_witnesses: Saved<bool>,
-    /// Whether that wait has run out. See [`crate::Status::lacks_witnesses`].
-    goes_without_witnesses: Saved<bool>,
     /// Those that are [not checked until they are used](super::unused_states), each with its source.
     unused: Saved<BTreeMap<EventIndex, OwnedServerName>>,
     pub(crate) suspects: Saved<Suspects>,
@@ -72,7 +70,6 @@ impl SuppliedStates {
             earlier: Saved::load(cache, "earlier supplied states")?,
             unchecked: Saved::load(cache, "unchecked states")?,
             awaits_witnesses: Saved::load(cache, "awaits witnesses")?,
-            goes_without_witnesses: Saved::load(cache, "goes without witnesses")?,
             unused: Saved::load(cache, "unused supplied states")?,
             suspects: Saved::load(cache, "suspect states")?,
             additions: Saved::load(cache, "additions to supplied states")?,
@@ -146,10 +143,6 @@ impl SuppliedStates {
         *self.awaits_witnesses
     }
 
-    pub(crate) fn lacks_witnesses(&self) -> bool {
-        *self.awaits_witnesses || *self.goes_without_witnesses
-    }
-
     /// Has the state before `event` cross-checked with servers other than `source`.
     pub(crate) fn check(&mut self, event: EventIndex, source: &ServerName) {
         match self.is_unused(event) {
@@ -198,7 +191,6 @@ impl Part for SuppliedStates {
         self.earlier.save(cache, batch);
         self.unchecked.save(cache, batch);
         self.awaits_witnesses.save(cache, batch);
-        self.goes_without_witnesses.save(cache, batch);
         self.unused.save(cache, batch);
         self.suspects.save(cache, batch);
         self.additions.save(cache, batch);
@@ -377,16 +369,8 @@ impl Engine {
 
     pub(crate) fn stop_awaiting_witnesses(&mut self) {
         // A wait that was meant for an earlier participation ends nothing in this one.
-        if self.supplied.lacks_witnesses() && !self.join.is_partial() {
-            *self.supplied.awaits_witnesses = false;
-            *self.supplied.goes_without_witnesses = false;
-        }
-    }
-
-    pub(crate) fn go_on_without_witnesses(&mut self) {
         if self.supplied.awaits_witnesses() && !self.join.is_partial() {
             *self.supplied.awaits_witnesses = false;
-            *self.supplied.goes_without_witnesses = true;
         }
     }
 

@@ -164,45 +164,6 @@ async fn in_a_closed_room_plain_members_hear_a_newcomer_once_the_witnesses_have_
     }
 }
 
-/// The witness fails the roll call, so the newcomer goes on without it.
-async fn a_hidden_ban_and_a_dead_witness() -> (Scene, Server, User) {
-    let (mut scene, outside, eve) = a_hidden_ban_of_a_stranger().await;
-    scene.honest.kill();
-    scene.liar.forbid(&["/backfill/"]);
-    scene.bob.join(&scene.room, scene.hub.name()).await;
-    scene.newcomer.logs("the room has full state").await;
-    (scene, outside, eve)
-}
-
-#[tokio::test]
-async fn without_a_second_witness_joins_are_left_to_our_resident_until_that_is_gone() {
-    let (mut scene, outside, eve) = a_hidden_ban_and_a_dead_witness().await;
-
-    assert_ne!(eve.try_join(&scene.room, scene.newcomer.name()).await.status, 200);
-
-    scene.hub.kill();
-    let gus = outside.user("gus").await;
-    let joins = async || {
-        (gus.try_join(&scene.room, scene.newcomer.name()).await.status == 200).then_some(())
-    };
-    eventually("the last resident takes a join", joins).await;
-}
-
-#[tokio::test]
-async fn a_dead_witness_does_not_keep_out_whom_our_own_user_has_invited() {
-    let (scene, outside, _) = a_hidden_ban_and_a_dead_witness().await;
-    let Scene { newcomer, room, ada, bob, .. } = &scene;
-    let gus = outside.user("gus").await;
-    let mut levels = ada.content(room, "m.room.power_levels").await.ok();
-    levels["invite"] = 0.into();
-    bob.sees(room, &ada.set_state(room, "m.room.power_levels", levels).await).await;
-
-    bob.act(room, "invite", &gus).await.ok();
-
-    let joins = async || (gus.try_join(room, newcomer.name()).await.status == 200).then_some(());
-    eventually("the invitee is let in", joins).await;
-}
-
 #[tokio::test]
 async fn a_moderator_who_bears_out_the_resident_opens_no_room_while_an_honest_one_can_be_asked() {
     let (scene, _outside, eve) = a_hidden_ban_of_a_stranger().await;
