@@ -56,4 +56,4 @@ That includes building the index for threads and search. The profile is flat, an
 
 ## Whether it still stands
 
-It does. It has not met a database that is years old, or one that Synapse's state compressor has rewritten. A hole in a side branch, far from any gap, is never backfilled.
+It does. It has not met a database that is years old, or one that Synapse's state compressor has rewritten.

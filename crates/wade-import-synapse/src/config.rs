@@ -15,6 +15,8 @@ use wade_graph::Identity;
 
 use crate::{Error, Result};
 
+const DAY: i64 = 86_400_000;
+
 /// Where Synapse's things are. What is `None` is where its settings say.
 #[derive(Clone, Debug, Default)]
 pub struct Locations {
@@ -48,6 +50,8 @@ pub(crate) struct Config {
     pub expires_accounts: bool,
     /// `None` if Synapse follows no retention policy, not even a room's own.
     pub retention: Option<Retention>,
+    /// For how long a media ID that was handed out can be uploaded to.
+    pub reservation_lifetime_ms: i64,
 }
 
 pub(crate) struct Retention {
@@ -71,6 +75,8 @@ struct Yaml {
     old_signing_keys: Option<BTreeMap<String, OldKey>>,
     password_config: Option<Passwords>,
     #[serde(default)]
+    unused_expiration_time: Value,
+    #[serde(default)]
     account_validity: Value,
     #[serde(default)]
     retention: Value,
@@ -90,9 +96,9 @@ struct Database {
 #[derive(Default, Deserialize)]
 struct Passwords {
     pepper: Option<String>,
-    /// It may also be `only_for_reauth`.
-    enabled: Option<Value>,
-    localdb_enabled: Option<bool>,
+    /// One that is missing is on, and one that is null is off.
+    #[serde(flatten)]
+    switches: Map<String, Value>,
 }
 
 impl Config {
@@ -129,8 +135,8 @@ impl Config {
         };
         let media = folder.join(yaml.media_store_path.unwrap_or("media_store".into()));
         let passwords = yaml.password_config.unwrap_or_default();
-        let delegates_logins = yaml.matrix_authentication_service["enabled"] == true
-            || yaml.experimental_features["msc3861"]["enabled"] == true;
+        let delegates_logins = is_on(&yaml.matrix_authentication_service["enabled"])
+            || is_on(&yaml.experimental_features["msc3861"]["enabled"]);
         Ok(Self {
             server_name,
             database,
@@ -140,21 +146,36 @@ impl Config {
             pepper: passwords.pepper.unwrap_or_default(),
             delegates_logins,
             takes_own_passwords: !delegates_logins
-                && passwords.enabled.is_none_or(|enabled| enabled == true)
-                && passwords.localdb_enabled != Some(false),
-            expires_accounts: yaml.account_validity["enabled"] == true,
-            retention: (yaml.retention["enabled"] == true).then(|| Retention {
+                && passwords
+                    .switches
+                    .get("enabled")
+                    .is_none_or(|it| is_on(it) && it != "only_for_reauth")
+                && passwords.switches.get("localdb_enabled").is_none_or(is_on),
+            expires_accounts: is_on(&yaml.account_validity["enabled"]),
+            retention: is_on(&yaml.retention["enabled"]).then(|| Retention {
                 default_lifetime_ms: milliseconds(
                     &yaml.retention["default_policy"]["max_lifetime"],
                 ),
             }),
+            reservation_lifetime_ms: milliseconds(&yaml.unused_expiration_time).unwrap_or(DAY),
         })
+    }
+}
+
+/// Synapse takes any value for a switch, and goes by whether Python calls it true. Even `"false"` is.
+fn is_on(switch: &Value) -> bool {
+    match switch {
+        Value::Null => false,
+        Value::Bool(is_on) => *is_on,
+        Value::Number(number) => number.as_f64() != Some(0.0),
+        Value::String(text) => !text.is_empty(),
+        Value::Array(items) => !items.is_empty(),
+        Value::Object(fields) => !fields.is_empty(),
     }
 }
 
 /// A duration is a number of milliseconds, or a text such as `30d`.
 fn milliseconds(duration: &Value) -> Option<i64> {
-    const DAY: i64 = 86_400_000;
     const UNITS: [(char, i64); 6] = [
         ('s', 1000),
         ('m', 60_000),
@@ -239,6 +260,39 @@ fn read(path: &Path) -> Result<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn config_with(settings: &str) -> Config {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let key = format!("signing_key: ed25519 a_1 {}", "A".repeat(43));
+        fs::write(&file, format!("server_name: example.org\ndatabase: {{}}\n{key}\n{settings}"))
+            .unwrap();
+        Config::read(&Locations { settings: vec![file.path().into()], ..Locations::default() })
+            .unwrap()
+    }
+
+    #[test]
+    fn a_switch_is_on_whenever_synapse_takes_it_so() {
+        let on = ["true", "True", "yes", "on", "1", "'true'", "'false'"].map(|it| (it, true));
+        let off = ["false", "False", "no", "off", "0", "''", "null"].map(|it| (it, false));
+        for (value, is_on) in on.into_iter().chain(off) {
+            let with = |section, switch| config_with(&format!("{section}: {{{switch}: {value}}}"));
+            let found = [
+                with("password_config", "enabled").takes_own_passwords,
+                with("password_config", "localdb_enabled").takes_own_passwords,
+                with("account_validity", "enabled").expires_accounts,
+                with("retention", "enabled").retention.is_some(),
+            ];
+            assert_eq!(found, [is_on; 4], "{value}");
+        }
+        assert!(config_with("password_config: {pepper: salt}").takes_own_passwords);
+        assert!(!config_with("password_config: {enabled: only_for_reauth}").takes_own_passwords);
+    }
+
+    #[test]
+    fn a_reservation_lasts_as_long_as_synapse_has_promised() {
+        assert_eq!(config_with("").reservation_lifetime_ms, DAY);
+        assert_eq!(config_with("unused_expiration_time: 3d").reservation_lifetime_ms, 3 * DAY);
+    }
 
     #[test]
     fn settings_are_gathered_as_debian_spreads_them() {

@@ -132,6 +132,8 @@ impl Synapse {
         rooms::copy(steps, identity)?;
         tables::after_rooms(steps, MediaTarget { folder, cache_bytes: target.media.cache_bytes })?;
         store.tidy()?;
+        // The log still has what was erased.
+        store.reclaim()?;
         self.check_stopped()?;
         let mut batch = Batch::default();
         batch.complete_import();

@@ -25,8 +25,9 @@ use crate::{Database, Error, Result, Transaction, Value, value::Row};
 
 const MAX_READERS: usize = 4;
 
+// With `secure_delete = FAST`, a freed page that is used again for the end of a long row keeps its old text.
 const WRITER_SETTINGS: &str = "
-    PRAGMA secure_delete = FAST;
+    PRAGMA secure_delete = ON;
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
     PRAGMA fullfsync = ON;

@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use ruma::{OwnedServerName, OwnedUserId, UserId};
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedServerName, OwnedUserId, UserId};
 use wade_media::{Labels, MediaUri};
 use wade_store::{Batch, media::MediaKey};
 
@@ -27,6 +27,7 @@ const CACHED: &str = "(SELECT *, SUM(media_length) OVER (
 
 pub(super) fn copy(steps: Steps<'_>, target: MediaTarget<'_>) -> Result<()> {
     uploads(steps, target)?;
+    reservations(steps)?;
     cache(steps, target)?;
 
     let sql = "SELECT media_id, NULL FROM local_media_repository WHERE quarantined_by IS NOT NULL
@@ -39,7 +40,6 @@ pub(super) fn copy(steps: Steps<'_>, target: MediaTarget<'_>) -> Result<()> {
     })
 }
 
-/// A row without a length is an ID that was handed out for a later upload.
 fn uploads(steps: Steps<'_>, target: MediaTarget<'_>) -> Result<()> {
     type Row = (String, Option<String>, Option<String>, u64, Option<OwnedUserId>);
     let (folder, unknown) = (steps.config.media.join("local_content"), steps.unknown_user()?);
@@ -57,6 +57,22 @@ fn uploads(steps: Steps<'_>, target: MediaTarget<'_>) -> Result<()> {
             time,
         };
         file.copy(target, Some(uploader.as_ref().unwrap_or(&unknown)), batch)
+    })
+}
+
+/// A row without a length is an ID that was handed out for a later upload. The query leaves the time out,
+/// so that an import which is resumed finds the same rows.
+fn reservations(steps: Steps<'_>) -> Result<()> {
+    let now = MilliSecondsSinceUnixEpoch::now().get().into();
+    let sql = "SELECT media_id, user_id, created_ts FROM local_media_repository
+               WHERE url_cache IS NULL AND media_length IS NULL ORDER BY media_id";
+    steps.copy("reserved uploads", sql, |(id, user, time): (String, OwnedUserId, u64), batch| {
+        let expires = time.saturating_add_signed(steps.config.reservation_lifetime_ms);
+        if expires <= now {
+            return Err(Error::unfit("they have expired", ""));
+        }
+        batch.reserve_media(&id, &user, now, expires);
+        Ok(())
     })
 }
 

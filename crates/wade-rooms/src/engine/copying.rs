@@ -1,7 +1,7 @@
 //! Building a room from another homeserver's verdicts and states. See [`crate::RoomCopy`].
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
 };
 
@@ -17,7 +17,7 @@ use wade_store::{
 
 use super::{
     Demand, Engine,
-    backfill::history::MOST_UNASKED,
+    backfill::history::FRONTIER_LIMIT,
     heads::room_heads::{Author, Behind, Heads, Predecessors},
     is_dummy,
     receive::authorize::{AuthMode, Basis},
@@ -45,11 +45,12 @@ pub struct Placement {
 
 pub(crate) struct Copier {
     engine: Engine,
-    deepest: u64,
     /// Whether the present participation has only backfilled events so far.
     is_all_backfilled: bool,
     /// The missing parents at the start of the present participation.
     frontier: Vec<OwnedEventId>,
+    /// What is missing before each rejected or soft-failed event, until one that counts follows it.
+    missing_before_hidden: HashMap<LogIndex, Vec<OwnedEventId>>,
     last_mark: Option<(StreamPosition, Mark)>,
     /// Where each of our users last stopped being joined.
     departures: HashMap<OwnedUserId, Mark>,
@@ -59,9 +60,9 @@ impl Copier {
     pub(crate) fn new(engine: Engine) -> Self {
         Self {
             engine,
-            deepest: 0,
             is_all_backfilled: true,
             frontier: Vec::new(),
+            missing_before_hidden: HashMap::new(),
             last_mark: None,
             departures: HashMap::new(),
         }
@@ -109,8 +110,11 @@ impl Copier {
         let verdict = if is_rejected { Verdict::Rejected } else { Verdict::Accepted };
         let before = if is_rejected { after } else { self.state_before(event, placement)? };
         let counts = !is_rejected && reception != Reception::SoftFailed;
+        let missing = self.missing_before(event)?;
         if counts || self.engine.log.end() == LogIndex::MIN {
-            self.follow_gaps(event, before, reception)?;
+            self.follow_gaps(event, missing, before, reception)?;
+        } else if !missing.is_empty() {
+            self.missing_before_hidden.insert(self.engine.log.end(), missing);
         }
 
         let (row, engine) = (self.engine.log.end(), &mut self.engine);
@@ -166,18 +170,41 @@ impl Copier {
         after.edited(buffer, Edits::from([(slot, replaced)]))
     }
 
-    /// Begins a participation wherever history is missing, so that backfill puts it in its place,
-    /// and where live events follow backfilled ones, as they do after a join.
-    fn follow_gaps(&mut self, event: &Event, before: State, reception: Reception) -> Result<()> {
-        let (engine, mut missing) = (&mut self.engine, Vec::new());
+    /// Its parents that are not in the log, and those of any parents that do not count.
+    fn missing_before(&mut self, event: &Event) -> Result<Vec<OwnedEventId>> {
+        let mut missing = BTreeSet::new();
         for parent in event.prev_events() {
-            if engine.buffer.find_meta(parent)?.is_none_or(|(_, meta)| meta.log_index.is_none()) {
-                missing.push(parent.clone());
+            match self.engine.buffer.find_meta(parent)?.and_then(|(_, meta)| meta.log_index) {
+                Some(row) => {
+                    missing.extend(self.missing_before_hidden.remove(&row).unwrap_or_default())
+                }
+                None => missing.extend([parent.clone()]),
             }
         }
-        let is_live = matches!(reception, Reception::Live(_));
-        let follows_gap = !missing.is_empty() && event.depth() > self.deepest.saturating_add(1);
-        self.deepest = self.deepest.max(event.depth());
+        Ok(Vec::from_iter(missing))
+    }
+
+    /// Begins a participation wherever history is missing, so that backfill puts it in its place,
+    /// and where live events follow backfilled ones, as they do after a join.
+    fn follow_gaps(
+        &mut self,
+        event: &Event,
+        mut missing: Vec<OwnedEventId>,
+        before: State,
+        reception: Reception,
+    ) -> Result<()> {
+        let (engine, is_live) = (&mut self.engine, matches!(reception, Reception::Live(_)));
+        let lacks_a_parent = !missing.is_empty();
+        missing.retain(|id| !self.frontier.contains(id));
+        if let Some(arrived) = self.frontier.iter().position(|id| id == event.id()) {
+            self.frontier.remove(arrived);
+            engine.replace_frontier(&self.frontier)?;
+        }
+        // The parents of a deeper event may descend from what follows the last gap.
+        let shares_last_gap = !self.frontier.is_empty()
+            && event.depth() <= engine.log.join_boundary().depth.saturating_add(1)
+            && self.frontier.len() + missing.len() <= FRONTIER_LIMIT;
+        let follows_gap = !missing.is_empty() && !shares_last_gap;
         if engine.log.end() == LogIndex::MIN || follows_gap || is_live && self.is_all_backfilled {
             // Otherwise they would be offered to peers as tips.
             engine.heads.replace(Heads::default(), Behind::new());
@@ -186,14 +213,8 @@ impl Copier {
             (self.frontier, self.is_all_backfilled) = (missing, !is_live);
             return engine.replace_frontier(&self.frontier);
         }
-        if !missing.is_empty() {
+        if lacks_a_parent {
             engine.record_skip(event);
-        }
-        // The branches that were open at a gap end soon after it. A hole further on stays one.
-        let is_near_start = engine.log.end().0 - engine.log.start().0 < MOST_UNASKED;
-        let has_arrived = self.frontier.iter().any(|id| id == event.id());
-        if has_arrived || is_near_start && !self.frontier.is_empty() && !missing.is_empty() {
-            self.frontier.retain(|id| id != event.id() && !missing.contains(id));
             self.frontier.splice(..0, missing);
             engine.replace_frontier(&self.frontier)?;
         }

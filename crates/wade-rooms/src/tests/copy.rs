@@ -107,6 +107,71 @@ fn history_that_the_other_server_never_fetched_is_backfilled_into_its_place() {
     assert!(server.view().gap(2).unwrap().is_none());
 }
 
+/// Ann says six things beside the founder's ten. The other server has her last three, the first as `first_known`.
+fn assert_a_side_branch_is_backfilled(
+    first_known: fn(usize) -> Option<Reception>,
+    has_old_gap: bool,
+) {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, (mut model, first)) = (reserved_store(&folder), room_with_messages(5));
+    let fork = model.heads();
+    for (sender, count) in [(FOUNDER, 10), ("@ann:north", 6)] {
+        let mut last = fork.clone();
+        for number in 0..count {
+            last = vec![model.add_after(message(sender, &format!("Apart {number}")), &last, &[])];
+        }
+    }
+    let (old_gap, hole) = (first + 1..first + 3, first + 15..first + 18);
+    let reception = |number| match number == hole.end {
+        true => first_known(number),
+        false if has_old_gap && old_gap.contains(&number) => None,
+        false => live(number).filter(|_| !hole.contains(&number)),
+    };
+
+    finish(copy(&store, &model, reception), &model);
+
+    let mut server = open(&store, &model);
+    server.store_outliers(&model, model.order.clone());
+    for participation in (1..=3).rev() {
+        if server.view().gap(participation).unwrap().is_some() {
+            let history = History { events: model.order.clone(), ..History::default() };
+            server.engine.backfill(participation, &history).unwrap();
+            server.run();
+        }
+    }
+    let without_first_known = |mut ids: Vec<OwnedEventId>| {
+        ids.retain(|id| *id != model.order[hole.end]);
+        ids
+    };
+    assert_eq!(
+        without_first_known(server.shown(Display::Quiet)),
+        without_first_known(model.order.clone())
+    );
+    let merge = model.add(topic(FOUNDER, "Together again"));
+    server.push(&model, &merge);
+    assert_eq!(server.shown(Display::Live).last(), Some(&merge));
+}
+
+#[test]
+fn a_hole_in_a_shallow_branch_is_backfilled_into_its_place() {
+    assert_a_side_branch_is_backfilled(live, false);
+}
+
+#[test]
+fn a_hole_soon_after_a_gap_is_backfilled_after_its_ancestors() {
+    assert_a_side_branch_is_backfilled(live, true);
+}
+
+#[test]
+fn a_hole_behind_a_soft_failed_event_is_backfilled() {
+    assert_a_side_branch_is_backfilled(|_| Some(Reception::SoftFailed), false);
+}
+
+#[test]
+fn a_hole_that_the_other_server_had_begun_to_fill_is_backfilled() {
+    assert_a_side_branch_is_backfilled(|_| Some(Reception::Backfilled), false);
+}
+
 #[test]
 fn each_position_of_the_other_server_marks_the_place_after_its_event() {
     let folder = tempfile::tempdir().unwrap();

@@ -1,13 +1,13 @@
 //! One connection, which sends any number of statements in a single round trip.
 
-use std::{collections::HashMap, sync::LazyLock};
+use std::{collections::HashMap, future::poll_fn, sync::LazyLock};
 
 use futures_util::{TryStreamExt, future::maybe_done, poll};
 use tokio::{
     runtime::{self, Runtime},
     task::{self, AbortHandle},
 };
-use tokio_postgres::{Client, Statement, types::Type};
+use tokio_postgres::{AsyncMessage, Client, Statement, types::Type};
 
 use super::{
     address::Address,
@@ -18,16 +18,17 @@ use crate::{Error, Result, Value};
 pub(super) type Rows = Vec<Vec<Value>>;
 
 /// Every statement is written for an index, so its plan must not depend on how small the table was
-/// when it was prepared. An acknowledgement means "saved", so commits may not be asynchronous;
-/// stronger settings are left alone.
+/// when it was prepared. An acknowledgement means "saved", so commits may not be asynchronous. That is set
+/// even if it is so already, since a session without a value of its own follows a reload of the cluster's.
 const SESSION_SETTINGS: &str = "
     SET plan_cache_mode = force_generic_plan;
     SET enable_seqscan = off;
     SET jit = off;
     SET default_transaction_isolation = 'read committed';
-    SET client_min_messages = error;
-    SELECT set_config('synchronous_commit', 'on', false)
-    WHERE current_setting('synchronous_commit') IN ('off', 'local')";
+    SET client_min_messages = warning;
+    SELECT set_config('synchronous_commit',
+        CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END,
+        false)";
 
 /// The sockets and the lease have a thread of their own. The store's methods block, and may do so
 /// on any thread, so they must not depend on the caller's runtime making progress.
@@ -52,8 +53,18 @@ pub(super) struct Connection {
 
 impl Connection {
     pub(super) async fn open(address: &Address) -> Result<Self> {
-        let (client, socket) = address.config.connect(address.tls.clone()).await?;
-        let socket = RUNTIME.spawn(socket).abort_handle();
+        let (client, mut socket) = address.config.connect(address.tls.clone()).await?;
+        let serve = async move {
+            while let Some(Ok(message)) = poll_fn(|context| socket.poll_message(context)).await {
+                // The success that follows must reach nobody. With the socket closed, this is a commit
+                // whose answer was lost, and counts only once a later one has been replicated.
+                if ends_wait_for_replica(&message) {
+                    tracing::warn!("a commit's wait for the database's replica was cancelled");
+                    break;
+                }
+            }
+        };
+        let socket = RUNTIME.spawn(serve).abort_handle();
         let connection = Self { client, socket, prepared: HashMap::new() };
         connection.client.batch_execute(SESSION_SETTINGS).await?;
         Ok(connection)
@@ -110,6 +121,11 @@ impl Connection {
         self.prepared.entry(sql.to_owned()).or_default().push((types, statement.clone()));
         Ok(statement)
     }
+}
+
+/// The warning has no code of its own, and its text is translated.
+fn ends_wait_for_replica(message: &AsyncMessage) -> bool {
+    matches!(message, AsyncMessage::Notice(it) if it.routine() == Some("SyncRepWaitForLSN"))
 }
 
 impl Drop for Connection {

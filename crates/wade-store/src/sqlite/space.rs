@@ -58,3 +58,58 @@ fn free_pages(connection: &Connection) -> Result<u64> {
 fn pragma(connection: &Connection, name: &str) -> Result<u64> {
     Ok(connection.pragma_query_value(None, name, |row| row.get::<_, i64>(0))?.unsigned_abs())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{collections::BTreeSet, fs};
+
+    use crate::{Database, Sqlite, Value, value::params};
+
+    /// Of 400 rows of about `most_words` at most, replaces `count` by `filler`. Says how many of those the
+    /// file still has a word of.
+    fn traces_of_replaced_rows(most_words: u32, round: u32, count: u32, filler: &str) -> usize {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join(Sqlite::FILE);
+        let database = Sqlite::open(&path).unwrap();
+        let run = |sql, params: Vec<Value>| {
+            database.transaction(&mut |it| it.execute(sql, &params)).unwrap()
+        };
+        let word = |row: u32| format!("<row {row:05}>");
+        let put = |row: u32, word: &str| {
+            let words =
+                8 + crc32fast::hash(format!("{round} {row} {word}").as_bytes()) % most_words;
+            let key = i64::from(row % 4 * 1000 + row);
+            run("REPLACE INTO texts VALUES (?1, ?2)", params![key, &*word.repeat(words as usize)]);
+        };
+        database.writer.lock().execute_batch("PRAGMA synchronous = OFF").unwrap();
+        run("CREATE TABLE texts (key INTEGER PRIMARY KEY, text TEXT)", params![]);
+        (0..400).for_each(|row| put(row, &word(row)));
+        let replaced = (0..count).map(|nth| nth * 37 % 400);
+        replaced.clone().for_each(|row| put(row, filler));
+
+        database.reclaim().unwrap();
+
+        let (bytes, words) = (
+            fs::read(path).unwrap(),
+            BTreeSet::from_iter(replaced.map(|row| word(row).into_bytes())),
+        );
+        BTreeSet::from_iter(
+            bytes.windows(word(0).len()).filter(|it| it[0] == b'<' && words.contains(*it)),
+        )
+        .len()
+    }
+
+    #[test]
+    fn a_page_that_is_used_again_keeps_nothing_of_a_long_row() {
+        for round in 0..4 {
+            assert_eq!(traces_of_replaced_rows(800, round, 100, "<  erased >"), 0);
+        }
+    }
+
+    #[test]
+    fn a_page_keeps_nothing_of_a_row_that_was_erased_after_it_had_moved() {
+        let traces: usize =
+            (0..8).map(|round| traces_of_replaced_rows(60, round, 400, "---")).sum();
+        assert_eq!(traces, 0);
+    }
+}

@@ -34,7 +34,7 @@ use crate::{
 };
 
 /// Parents that nobody serves would otherwise pile up.
-pub(super) const FRONTIER_LIMIT: usize = 500;
+pub(crate) const FRONTIER_LIMIT: usize = 500;
 
 /// How many events of history we fetch that no user asked for. Anyone can push an ancient event.
 pub(crate) const MOST_UNASKED: u64 = 2000;

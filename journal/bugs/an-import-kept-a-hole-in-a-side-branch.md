@@ -1,0 +1,14 @@
+# An import kept a hole in a side branch for good
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** After a partition Synapse had fetched 11 of a peer's 30 messages, beside 40 of its own. After the import no scroll fetched the other 19.
+
+**Cause.** The import opened a gap only before an event that was deeper than all earlier ones. Other missing parents joined the last gap if that was within 2,000 rows, even ahead of their ancestors,
+and were otherwise forgotten. So were those of a soft-failed or rejected event.
+
+**Fix.** Every missing parent opens a gap, unless it is too shallow to descend from what follows the last one. Those of an event that does not count go to the first descendant that does.
+
+**Test.** `a_branch_that_synapse_never_fetched_is_fetched_after_an_import`, and `a_hole_in_a_shallow_branch_is_backfilled_into_its_place` with the three tests after it.
+
+**What remains.** Rooms that were imported earlier keep their holes. A gap needs a participation of its own, and to insert one would renumber the rows that clients' tokens and receipts name.
