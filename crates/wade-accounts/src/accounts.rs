@@ -246,11 +246,6 @@ impl Accounts {
         Ok(self.find(user_id).await?.and_then(|account| account.password_hash).map(PasswordProof))
     }
 
-    /// Whether the password has not been changed since `proof` was made.
-    pub async fn is_current(&self, user_id: &UserId, proof: PasswordProof) -> Result<bool> {
-        Ok(self.find(user_id).await?.and_then(|account| account.password_hash) == Some(proof.0))
-    }
-
     /// The change is for [`Sessions::end_with`](crate::Sessions::end_with) to commit.
     pub async fn password_change(&self, user_id: &UserId, password: String) -> Result<Batch> {
         let mut batch = Batch::default();

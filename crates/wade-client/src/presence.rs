@@ -36,7 +36,7 @@ pub(crate) async fn get(
         let rooms = poll.now(None, move |_, snapshot| perhaps_shared(snapshot, &other)).await?;
         require_shared_room(state_wait, &rooms, &user_id).await?;
     }
-    let Some(known) = presence.of(&user_id) else {
+    let Some(known) = presence.look_up(&user_id).await? else {
         return Ok(get::Response::new(PresenceState::Offline));
     };
     let mut response = get::Response::new(known.presence);

@@ -8,6 +8,7 @@ mod cache;
 mod hierarchy;
 mod listed;
 mod published;
+mod residents;
 mod summary;
 mod users;
 mod walk;
@@ -60,7 +61,8 @@ impl Directory {
     }
 
     /// A room's summary, from our own state if we are in the room, and otherwise from one of the
-    /// servers in `via`. A room that `asker` may not know of is reported as not found.
+    /// servers in `via` or in the invite of `asker`.
+    /// A room that `asker` may not know of is reported as not found.
     pub async fn summary(
         &self,
         id: &RoomId,
@@ -71,7 +73,10 @@ impl Directory {
             Some(room) => Some(room.read(Summary::of).await?),
             // Nobody who has not logged in may make us contact other servers.
             None if *asker == Asker::Anonymous => None,
-            None => self.ask_about(id, via, true).await.map(|answer| answer.room.summary),
+            None => {
+                let via = self.likely_residents(asker, id, via).await?;
+                self.ask_about(id, &via, true).await.map(|answer| answer.room.summary)
+            }
         };
         match summary {
             Some(summary) if self.may_preview(asker, &summary).await? => Ok(summary),

@@ -125,7 +125,7 @@ impl Directory {
             if !walk.visited.insert(stop.room_id.clone()) {
                 continue;
             }
-            match self.visit(&stop, walk.scope.suggested_only).await? {
+            match self.visit(&asker, &stop, walk.scope.suggested_only).await? {
                 Some(found) if self.may_preview(&asker, &found.room.summary).await? => {
                     walk.descend(&found, stop.depth);
                     rooms.push(found.room);
@@ -147,7 +147,12 @@ impl Directory {
         Ok(SpacePage { rooms, next_batch })
     }
 
-    async fn visit(&self, stop: &Stop, suggested_only: bool) -> Result<Option<Hierarchy>> {
+    async fn visit(
+        &self,
+        asker: &Asker,
+        stop: &Stop,
+        suggested_only: bool,
+    ) -> Result<Option<Hierarchy>> {
         let alone = |room| Hierarchy { room, children: vec![], inaccessible_children: vec![] };
         if let Some(room) = self.live_room(&stop.room_id) {
             let ours = Parent::of(&room, suggested_only).await?;
@@ -160,7 +165,10 @@ impl Directory {
             return Ok(theirs.or(Some(alone(ours))));
         }
         Ok(match &stop.claim {
-            Claim::Nothing => self.ask_about(&stop.room_id, &stop.via, suggested_only).await,
+            Claim::Nothing => {
+                let via = self.likely_residents(asker, &stop.room_id, &stop.via).await?;
+                self.ask_about(&stop.room_id, &via, suggested_only).await
+            }
             Claim::Inaccessible => None,
             Claim::Leaf(summary) => {
                 Some(alone(Parent { summary: (**summary).clone(), children_state: Vec::new() }))

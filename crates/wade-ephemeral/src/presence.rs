@@ -1,5 +1,5 @@
-//! Who is online. This is only in memory, and off unless the operator turns it on: every change
-//! wakes everybody who shares a room with the user.
+//! Who is online. This is off unless the operator turns it on: every change wakes everybody
+//! who shares a room with the user.
 
 mod devices;
 mod joins;
@@ -14,9 +14,7 @@ use std::{
 use parking_lot::Mutex;
 use ruma::{
     DeviceId, OwnedDeviceId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, UInt, UserId,
-    api::federation::transactions::edu::{PresenceContent, PresenceUpdate},
-    presence::PresenceState,
-    serde::Raw,
+    api::federation::transactions::edu::PresenceUpdate, presence::PresenceState, serde::Raw,
 };
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
@@ -66,6 +64,8 @@ struct Shared {
     store: Store,
     sharing: Sharing,
     users: Mutex<Users>,
+    /// Keeps an earlier save from overwriting a later one.
+    saving: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -73,8 +73,9 @@ struct Users {
     by_id: HashMap<OwnedUserId, Entry>,
     /// Each user once, by the serial number of their latest change.
     by_serial: BTreeMap<u64, OwnedUserId>,
-    /// Those who have changed or been forgotten since the last [`Presence::save`].
-    unsaved: BTreeSet<OwnedUserId>,
+    /// Those who have changed or been forgotten since the last [`Presence::save`], each with the
+    /// servers that are to be told.
+    unsaved: BTreeMap<OwnedUserId, BTreeSet<OwnedServerName>>,
 }
 
 struct Entry {
@@ -101,7 +102,8 @@ impl Presence {
         handlers: &EduHandlers,
         mode: PresenceMode,
     ) -> Self {
-        let presence = Self(Arc::new(Shared { us, mode, store, sharing, users: Mutex::default() }));
+        let (users, saving) = Default::default();
+        let presence = Self(Arc::new(Shared { us, mode, store, sharing, users, saving }));
         if mode == PresenceMode::On {
             spawn_service("presence expiry", presence.clone().expire());
             spawn_service("presence after joins", presence.clone().follow_joins());
@@ -125,12 +127,15 @@ impl Presence {
     ) -> Result<()> {
         if !is_valid(&state, status.as_deref()) {
             return Err(MatrixError::invalid_param("Unknown presence, or too long a status"));
+        } else if !self.is_on() {
+            return Ok(());
         }
         self.change_own(user, |entry| {
             entry.devices.set(device, state);
             entry.status = status;
         })
-        .await
+        .await?;
+        self.save().await
     }
 
     /// A sync has begun with `set_presence`. One that says `offline` leaves no trace.
@@ -144,9 +149,23 @@ impl Presence {
         if !self.is_on() || !is_present {
             return Ok(None);
         }
-        let syncing = Syncing(self.clone(), user.to_owned(), device.to_owned());
-        self.change_own(user, |entry| entry.devices.begin_sync(device, state)).await?;
-        Ok(Some(syncing))
+        let mut syncing = None;
+        let begin = |entry: &mut Entry| {
+            entry.devices.begin_sync(device, state);
+            syncing = Some(Syncing(self.clone(), user.to_owned(), device.to_owned()));
+        };
+        if self.change_own(user, begin).await? {
+            self.save_if_possible().await;
+        }
+        Ok(syncing)
+    }
+
+    /// As [`Self::of`], but right even while the last run's users are still being read.
+    pub async fn look_up(&self, user: &UserId) -> Result<Option<PresenceUpdate>> {
+        if self.is_on() {
+            self.restore_user(user).await?;
+        }
+        Ok(self.of(user))
     }
 
     /// `None` if nothing has been heard of the user.
@@ -174,11 +193,10 @@ impl Presence {
         changed.map(|(_, user)| user).filter(is_visible).cloned().collect()
     }
 
-    async fn change_own(&self, user: &UserId, change: impl FnOnce(&mut Entry)) -> Result<()> {
-        if !self.is_on() {
-            return Ok(());
-        }
-        let (is_first, has_changed) = {
+    /// Returns whether there is anything to save.
+    async fn change_own(&self, user: &UserId, change: impl FnOnce(&mut Entry)) -> Result<bool> {
+        self.restore_user(user).await?;
+        let is_news = {
             let mut users = self.0.users.lock();
             let entry = users.by_id.entry(user.to_owned()).or_insert_with(Entry::offline);
             let before = (entry.state.clone(), entry.status.clone());
@@ -187,15 +205,17 @@ impl Presence {
             if entry.state == PresenceState::Online {
                 entry.last_active = Instant::now();
             }
-            (entry.serial == 0, before != (entry.state.clone(), entry.status.clone()))
+            let is_news =
+                entry.serial == 0 || before != (entry.state.clone(), entry.status.clone());
+            if is_news {
+                users.unsaved.entry(user.to_owned()).or_default();
+            }
+            is_news
         };
-        if is_first || has_changed {
+        if is_news {
             self.announce_own(user).await?;
         }
-        if is_first {
-            self.save().await;
-        }
-        Ok(())
+        Ok(is_news)
     }
 
     /// The rooms whose members may see the user's presence.
@@ -209,13 +229,14 @@ impl Presence {
         Ok(joined.map(|record| record.room_id).collect())
     }
 
+    /// Other servers are told by the next [`Self::save`].
     async fn announce_own(&self, user: &UserId) -> Result<()> {
         let rooms = self.rooms_of(user).await?;
         let mut users = self.0.users.lock();
         let Some(entry) = users.by_id.get_mut(user) else { return Ok(()) };
         (entry.rooms, entry.exchanged) = (rooms, Instant::now());
-        let edu = PresenceContent::new(vec![entry.update(user)]);
-        self.0.sharing.send(entry.rooms.iter().map(|room| &**room), EDU_TYPE, &edu)?;
+        let servers = self.0.sharing.servers_in(entry.rooms.iter().map(|room| &**room));
+        users.unsaved.insert(user.to_owned(), servers);
         self.touch(&mut users, user);
         Ok(())
     }
@@ -224,7 +245,7 @@ impl Presence {
         if self.0.sharing.is_stranger(&origin) {
             return Ok(());
         }
-        let mut has_new_users = false;
+        let mut has_news = false;
         for update in edu.push.iter().filter_map(|update| update.deserialize().ok()) {
             let PresenceUpdate { user_id, presence, status_msg, last_active_ago, .. } = update;
             if require_own_user(&origin, &user_id).is_err() {
@@ -238,13 +259,13 @@ impl Presence {
             }
             let (now, ago) = (Instant::now(), Duration::from_millis(last_active_ago.into()));
             let entry = users.by_id.entry(user_id.clone()).or_insert_with(Entry::offline);
-            has_new_users |= entry.serial == 0;
+            has_news = true;
             (entry.state, entry.status, entry.rooms) = (presence, status_msg, rooms);
             (entry.last_active, entry.exchanged) = (now.checked_sub(ago).unwrap_or(now), now);
             self.touch(&mut users, &user_id);
         }
-        if has_new_users {
-            self.save().await;
+        if has_news {
+            self.save_if_possible().await;
         }
         Ok(())
     }
@@ -256,7 +277,7 @@ impl Presence {
         by_serial.remove(&entry.serial);
         entry.serial = self.0.store.changes().touch_in_memory(subjects, Kind::Presence);
         by_serial.insert(entry.serial, user.to_owned());
-        unsaved.insert(user.to_owned());
+        unsaved.entry(user.to_owned()).or_default();
     }
 
     async fn expire(self) {
@@ -271,7 +292,7 @@ impl Presence {
                     tracing::warn!(%user, "a change of presence was not announced: {error}");
                 }
             }
-            self.save().await;
+            self.save_if_possible().await;
         }
     }
 
@@ -296,7 +317,7 @@ impl Presence {
             let Some(mut entry) = users.by_id.remove(&user) else { continue };
             if entry.state == PresenceState::Offline {
                 users.by_serial.remove(&entry.serial);
-                users.unsaved.insert(user);
+                users.unsaved.entry(user).or_default();
             } else {
                 (entry.state, entry.exchanged) = (PresenceState::Offline, Instant::now());
                 users.by_id.insert(user.clone(), entry);

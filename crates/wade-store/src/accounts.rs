@@ -249,6 +249,7 @@ impl Batch {
             "DELETE FROM key_backups WHERE user_id = ?1",
             "DELETE FROM profile_fields WHERE user_id = ?1",
             "DELETE FROM user_signatures WHERE signer = ?1",
+            "UPDATE seen_users SET status = NULL WHERE user_id = ?1",
         ] {
             self.push(sql, params![user]);
         }

@@ -55,7 +55,7 @@ mod restores;
 pub mod rooms;
 mod runs;
 mod schema;
-mod seen_users;
+pub mod seen_users;
 mod sqlite;
 mod store;
 mod stream_times;

@@ -13,7 +13,7 @@ use crate::{rate_limit::Limiters, settings::PasswordLogin};
 #[derive(Clone)]
 pub(crate) struct Identified {
     pub user_id: OwnedUserId,
-    /// If they did so by their password.
+    /// The account's password at the time, if it had one.
     pub(super) proof: Option<PasswordProof>,
 }
 
@@ -53,11 +53,14 @@ impl Entrance {
         Ok(Identified { user_id, proof })
     }
 
+    /// For a user whom a provider or a bridge has identified.
+    pub(super) async fn without_password(&self, user_id: OwnedUserId) -> Result<Identified> {
+        Ok(Identified { proof: self.accounts.current_password(&user_id).await?, user_id })
+    }
+
     /// Fails if the password has been changed since, or the account locked or closed.
     pub(super) async fn recheck(&self, Identified { user_id, proof }: &Identified) -> Result<()> {
-        if let Some(proof) = proof
-            && !self.accounts.is_current(user_id, proof.clone()).await?
-        {
+        if self.accounts.current_password(user_id).await? != *proof {
             return Err(wrong_password());
         }
         self.accounts.require_active(user_id).await

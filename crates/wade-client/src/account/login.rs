@@ -29,7 +29,7 @@ use wade_http::{Anyone, Incoming, MatrixError, Result};
 use wade_limits::Address;
 use wade_sso::SingleSignOn;
 
-use super::{AppserviceUsers, Entrance, Identified, appservice};
+use super::{AppserviceUsers, Entrance, appservice};
 use crate::{
     session::Session,
     settings::{PasswordLogin, Settings},
@@ -108,11 +108,11 @@ pub(crate) async fn login(
                 login.token.ok_or_else(|| MatrixError::missing_param("`token` is missing"))?;
             let why = "The login token is wrong, used or expired";
             let user_id = sso.redeem(&token).ok_or_else(|| MatrixError::forbidden(why))?;
-            Identified { user_id, proof: None }
+            entrance.without_password(user_id).await?
         }
         (appservice::LOGIN_TYPE, _) => {
             let user_id = appservice_users.identify(&request, &login.username()?).await?;
-            Identified { user_id, proof: None }
+            entrance.without_password(user_id).await?
         }
         _ => return Err(MatrixError::bad_request(ErrorCode::Unknown, "Unknown login type")),
     };

@@ -57,7 +57,10 @@ impl Repeats {
         } else if ticketed.is_some_and(|it| page.has_field_with(&it.ticket)) {
             // Whoever goes back and reloads must not be given the ticket.
             let content = html! { a href="" { "Log in to go on" } };
-            self.answers.insert(form, Page::new("That has been done", content));
+            // A form with no field but its ticket only opens the page, after single sign-on.
+            let has_acted = request.body().contains(&b'&');
+            let title = if has_acted { "That has been done" } else { "This page has expired" };
+            self.answers.insert(form, Page::new(title, content));
         }
         Ok(page)
     }

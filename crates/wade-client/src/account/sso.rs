@@ -119,7 +119,7 @@ pub(crate) async fn callback(
                 Page::confirm_client(&user, &client, &link)
             }
             Finished::Confirmed => Page::done(),
-            Finished::Visiting { page, user } => visits.welcome_back(page, user),
+            Finished::Visiting { page, user } => visits.welcome_back(page, user).await?,
         })
     })
     .await

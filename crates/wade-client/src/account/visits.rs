@@ -147,15 +147,16 @@ impl Visits {
     }
 
     /// Leads a user from their provider back to `page`, without putting a ticket into any URL.
-    pub(super) fn welcome_back(&self, page: String, user_id: OwnedUserId) -> Page {
+    pub(super) async fn welcome_back(&self, page: String, user_id: OwnedUserId) -> Result<Page> {
         let path = page.split('?').next().unwrap_or_default();
-        let Visit { who, ticket } = self.begin(Identified { user_id, proof: None }, path);
+        let Visit { who, ticket } =
+            self.begin(self.entrance.without_password(user_id).await?, path);
         let content = html! {
             form method="post" action=(self.settings.url_of(&page)) {
                 button name="ticket" value=(ticket) { "Continue as " (who.user_id) }
             }
         };
-        Page::new("You are logged in", content)
+        Ok(Page::new("You are logged in", content))
     }
 
     fn begin(&self, who: Identified, path: &str) -> Visit {

@@ -6,7 +6,7 @@
 
 use futures_util::{StreamExt, stream};
 use ruma::{
-    CanonicalJsonObject, OwnedUserId, UserId,
+    CanonicalJsonObject, Int, OwnedUserId, UserId,
     api::{
         client::room::upgrade_room::v3::{Request, Response},
         error::ErrorCode,
@@ -81,9 +81,9 @@ pub(crate) async fn upgrade(
             }
             created => created?,
         };
-        let copies = stream::iter(plan.copies).map(|copy| send_if_allowed(&new, copy));
+        let copies = stream::iter(plan.copies).map(|copy| new.send(copy, None));
         let results: Vec<_> = copies.buffered(COPIES_AT_ONCE).collect().await;
-        results.into_iter().collect::<Result<()>>()?;
+        results.into_iter().try_for_each(|sent| sent.map(drop))?;
         state_wait.set_state(&new, plan.levels).await?;
 
         let tombstone =
@@ -100,7 +100,7 @@ pub(crate) async fn upgrade(
     Ok(Response::new(new.id().to_owned()))
 }
 
-/// Whoever may replace a room need not be allowed everything else.
+/// Whoever may replace a room need not be allowed to close it.
 async fn send_if_allowed(room: &Room, draft: Draft) -> Result<()> {
     match room.send(draft, None).await {
         Ok(_) | Err(Error::Unauthorized(_)) => Ok(()),
@@ -117,7 +117,7 @@ struct Upgrade {
 
 struct Plan {
     creation: CanonicalJsonObject,
-    /// The new room's first events. Their power levels let the user send all the rest.
+    /// The new room's first events. Their power levels let the user send all the rest, and ban anybody.
     first: Vec<Draft>,
     /// Slots for calls, bans and a space's children, of which there may be thousands.
     copies: Vec<Draft>,
@@ -151,7 +151,10 @@ impl Upgrade {
         let levels = self.new_levels(old)?;
         let mut first_levels = levels.clone();
         if !self.ranks_creators() {
-            first_levels["users"][user.as_str()] = highest_level(&levels).into();
+            first_levels["users"] = json!({ user: highest_level(&levels) });
+            if let Some(default) = first_levels.get_mut("users_default") {
+                *default = 0.into();
+            }
         }
         let join = Draft::membership(user, user, Membership::Join, introduction);
         let mut first = vec![join, draft(user, Kind::RoomPowerLevels, first_levels)];
@@ -176,18 +179,31 @@ impl Upgrade {
         if silenced != old_levels(old)? {
             closing.push(draft(user, Kind::RoomPowerLevels, silenced));
         }
+        let copies = self.copies(old, state)?;
+        self.require_no_banned_creator(&copies)?;
         Ok(Plan {
             creation: canonical(creation.into()),
             first,
-            copies: self.copies(old, state)?,
+            copies,
             levels: draft(user, Kind::RoomPowerLevels, levels),
             closing,
         })
     }
 
+    /// Nobody can ban a creator.
+    fn require_no_banned_creator(&self, copies: &[Draft]) -> Result<()> {
+        let bans = copies.iter().filter(|copy| copy.kind == Kind::RoomMember.into());
+        let mut banned = bans.filter_map(|ban| ban.state_key.as_deref());
+        match banned.find(|user| self.creators.iter().any(|creator| creator == user)) {
+            Some(user) if self.ranks_creators() => Err(MatrixError::invalid_param(format!(
+                "{user} is banned, and cannot be a creator of the new room"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     fn new_levels(&self, old: &View) -> Result<Value> {
         let mut levels = old_levels(old)?;
-        let top = highest_level(&levels);
         if self.ranks_creators() {
             let mut users = object(levels["users"].take());
             for creator in self.creators.iter().chain([&self.user]) {
@@ -197,6 +213,7 @@ impl Upgrade {
         } else if old.version().rules().authorization.explicitly_privilege_room_creators {
             let (create, none) = ([Slot::of(Kind::RoomCreate)], AuthEvents::default());
             let create = AuthEvents::select(old, old.status().state, &create, &none)?;
+            let top = creators_level(&levels);
             for creator in create.creators(old.version()) {
                 levels["users"][creator.as_str()] = top.into();
             }
@@ -222,8 +239,11 @@ impl Upgrade {
         old.visit_shown(candidates, |shown| {
             let event = shown.event;
             let mut content: CanonicalJsonObject = event.content_as().unwrap_or_default();
+            let is_anothers = |key: &str| key.starts_with('@') && key != self.user;
             match event.type_name() {
                 "m.room.member" => content.retain(|it, _| it == "membership" || it == "reason"),
+                // Only the user whom such a key names may send it.
+                _ if event.state_key().is_some_and(is_anothers) => return Ok(()),
                 "m.space.child" | "m.space.parent" if !content.is_empty() => {}
                 // Without its slot, only a moderator could start a call.
                 "m.rtc.slot" | "org.matrix.msc4143.rtc.slot" if !content.is_empty() => {}
@@ -252,6 +272,14 @@ fn highest_level(levels: &Value) -> i64 {
         Value::Object(fields) => fields.values().map(highest_level).fold(100, i64::max),
         level => level.as_i64().unwrap_or_default(),
     }
+}
+
+/// A level that allows everything and outranks every user, as far as the range of levels goes.
+fn creators_level(levels: &Value) -> i64 {
+    let listed = levels["users"].as_object().into_iter().flat_map(Map::values);
+    let users = listed.chain([&levels["users_default"]]).filter_map(Value::as_i64);
+    let above = users.map(|level| level.saturating_add(1));
+    above.fold(highest_level(levels), i64::max).min(Int::MAX.into())
 }
 
 /// Power levels under which ordinary members can neither speak nor invite.

@@ -3,8 +3,8 @@
 use ruma::{OwnedUserId, UserId, events::StateEventType};
 use serde::Serialize;
 use serde_json::Value;
-use wade_graph::{FullState, Graph, Prefix, Slot};
-use wade_rooms::Result;
+use wade_graph::{FullState, Graph, Prefix, RoomState, Slot};
+use wade_rooms::{Result, View};
 
 use super::room::Window;
 
@@ -24,14 +24,19 @@ impl Summary {
     /// `None` if the client has it already, and during partial state (ruling 7).
     pub(super) fn of(window: &Window) -> Result<Option<Self>> {
         let is_same = window.start.followed().is_some_and(|start| start.state == window.end.state);
-        let Some(state) = window.end.state.full() else { return Ok(None) };
         if is_same && !window.ask.full_state && !has_just_lost_a_name(window)? {
             return Ok(None);
         }
-        let is_named = has(window, StateEventType::RoomName, "name")?
-            || has(window, StateEventType::RoomCanonicalAlias, "alias")?;
-        let heroes = if is_named { None } else { Some(heroes(window, state)?) };
-        let counts = state.member_counts(&window.viewer.view)?;
+        Self::at(&window.viewer.view, window.end.state, &window.ask.session.user_id)
+    }
+
+    /// `None` if the state is partial.
+    pub(super) fn at(view: &View, state: RoomState, user: &UserId) -> Result<Option<Self>> {
+        let Some(full) = state.full() else { return Ok(None) };
+        let is_named = has(view, state, StateEventType::RoomName, "name")?
+            || has(view, state, StateEventType::RoomCanonicalAlias, "alias")?;
+        let heroes = if is_named { None } else { Some(heroes(view, full, user)?) };
+        let counts = full.member_counts(view)?;
         Ok(Some(Self { heroes, joined: counts.joined, invited: counts.invited }))
     }
 
@@ -56,16 +61,15 @@ fn has_just_lost_a_name(window: &Window) -> Result<bool> {
     Ok(false)
 }
 
-fn has(window: &Window, kind: StateEventType, field: &str) -> Result<bool> {
-    let view = &window.viewer.view;
-    let shown = window.end.state.event(view, kind)?.map(|event| view.shown(event)).transpose()?;
+fn has(view: &View, state: RoomState, kind: StateEventType, field: &str) -> Result<bool> {
+    let shown = state.event(view, kind)?.map(|event| view.shown(event)).transpose()?;
     let content: Value = shown.and_then(|shown| shown.event.content_as()).unwrap_or_default();
     Ok(content[field].as_str().is_some_and(|text| !text.is_empty()))
 }
 
 /// Some of the others who are in the room or invited to it, or else some of those who were.
-fn heroes(window: &Window, state: FullState) -> Result<Vec<OwnedUserId>> {
-    let (view, own) = (&window.viewer.view, Slot::member(&window.ask.session.user_id));
+fn heroes(view: &View, state: FullState, user: &UserId) -> Result<Vec<OwnedUserId>> {
+    let own = Slot::member(user);
     let mut members = state.some_present(view, HEROES + 1)?;
     if members.iter().all(|member| member.slot == own) {
         members = state.entries(view, Prefix::MEMBERS).take(HEROES + 1).collect::<Result<_>>()?;

@@ -2,22 +2,18 @@
 
 use std::{collections::HashMap, mem, time::Duration};
 
-use ruma::{
-    OwnedRoomId, OwnedServerName, UserId, api::federation::transactions::edu::PresenceContent,
-};
+use ruma::{OwnedRoomId, OwnedServerName, UserId};
 use tokio::time::sleep;
 use wade_http::Result;
 use wade_store::change_index::{Kind, Subject};
 use wade_tasks::spawn;
 
-use super::{EDU_TYPE, Presence};
+use super::{Presence, Users};
 
 /// A busy room is looked at once in this time.
 const PAUSE: Duration = Duration::from_secs(1);
 /// A server takes no presence from us until our answer to its join has reached it.
 const GREET_AGAIN_AFTER: Duration = Duration::from_secs(15);
-/// With the longest statuses, these still fit in an EDU.
-const UPDATES_PER_EDU: usize = 25;
 
 impl Presence {
     pub(super) async fn follow_joins(self) {
@@ -61,30 +57,29 @@ impl Presence {
     async fn follow_user(&self, user: &UserId) -> Result<()> {
         let known = self.0.users.lock().by_id.get(user).map(|entry| entry.rooms.clone());
         match known.filter(|_| user.server_name() == self.0.us) {
-            Some(known) if known != self.rooms_of(user).await? => self.announce_own(user).await,
+            Some(known) if known != self.rooms_of(user).await? => {
+                self.announce_own(user).await?;
+                self.save_if_possible().await;
+                Ok(())
+            }
             _ => Ok(()),
         }
     }
 
-    async fn greet(self, room: OwnedRoomId, newcomers: Vec<OwnedServerName>) -> Result<()> {
+    async fn greet(self, room: OwnedRoomId, newcomers: Vec<OwnedServerName>) {
         for pause in [Duration::ZERO, GREET_AGAIN_AFTER] {
             sleep(pause).await;
             let mut servers = self.0.sharing.servers_in([&*room]);
             servers.retain(|server| newcomers.contains(server));
-            // The lock keeps a later change from being sent before this.
-            let users = self.0.users.lock();
-            let members = users.by_id.iter().filter(|(user, entry)| {
-                user.server_name() == self.0.us && entry.rooms.contains(&room)
-            });
-            let updates = Vec::from_iter(members.map(|(user, entry)| entry.update(user)));
-            for some in updates.chunks(UPDATES_PER_EDU) {
-                self.0.sharing.send_to(
-                    servers.clone(),
-                    EDU_TYPE,
-                    &PresenceContent::new(some.into()),
-                )?;
+            {
+                let Users { by_id, unsaved, .. } = &mut *self.0.users.lock();
+                for (user, entry) in by_id {
+                    if user.server_name() == self.0.us && entry.rooms.contains(&room) {
+                        unsaved.entry(user.clone()).or_default().extend(servers.clone());
+                    }
+                }
             }
+            self.save_if_possible().await;
         }
-        Ok(())
     }
 }

@@ -95,6 +95,14 @@ impl Batch {
     /// nothing if the backup has been deleted meanwhile.
     pub fn back_up_keys(&mut self, user: &UserId, version: u64, keys: Vec<(BackedUpKey, u64)>) {
         for (key, inferiority) in keys {
+            self.push_at_position(
+                "UPDATE key_backups SET etag = ?6
+                 WHERE user_id = ?1 AND version = ?2 AND etag <> ?6 AND NOT EXISTS (
+                    SELECT 1 FROM backed_up_keys
+                    WHERE user_id = ?1 AND version = ?2 AND room_id = ?3 AND session_id = ?4
+                    AND inferiority <= ?5)",
+                params![user, version, &*key.room_id, &*key.session_id, inferiority],
+            );
             self.push(
                 "UPDATE key_backups SET key_count = key_count + 1
                  WHERE user_id = ?1 AND version = ?2 AND NOT EXISTS (
@@ -112,7 +120,6 @@ impl Batch {
                 params![user, version, key.room_id, key.session_id, inferiority, key.json],
             );
         }
-        self.advance_etag(user, version);
     }
 
     pub fn remove_backed_up_keys(&mut self, user: &UserId, version: u64, selection: &Selection) {
@@ -131,17 +138,12 @@ impl Batch {
                 params![user, version, room, session],
             ),
         }
-        self.push(
-            "UPDATE key_backups SET key_count =
-                (SELECT COUNT(*) FROM backed_up_keys WHERE user_id = ?1 AND version = ?2)
-             WHERE user_id = ?1 AND version = ?2",
+        self.push_at_position(
+            "UPDATE key_backups SET etag = ?3, key_count = kept.count
+             FROM (SELECT COUNT(*) AS count FROM backed_up_keys
+                   WHERE user_id = ?1 AND version = ?2) AS kept
+             WHERE user_id = ?1 AND version = ?2 AND key_count <> kept.count",
             params![user, version],
         );
-        self.advance_etag(user, version);
-    }
-
-    fn advance_etag(&mut self, user: &UserId, version: u64) {
-        let sql = "UPDATE key_backups SET etag = ?3 WHERE user_id = ?1 AND version = ?2";
-        self.push_at_position(sql, params![user, version]);
     }
 }

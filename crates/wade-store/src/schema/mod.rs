@@ -81,6 +81,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("new_users.sql"),
     include_str!("seen_users.sql"),
     include_str!("transaction_scopes.sql"),
+    include_str!("presence.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

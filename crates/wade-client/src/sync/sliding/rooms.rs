@@ -6,11 +6,12 @@ use std::{
 };
 
 use ruma::{
-    MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedUserId, RoomId,
+    MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedUserId, RoomId, UserId,
     api::{Direction, client::filter::RoomEventFilter},
 };
 use serde::{Deserialize, Serialize};
-use wade_graph::{Membership, Slot};
+use wade_graph::{Membership, RoomState, Slot};
+use wade_poll::{Source, UserRoom};
 use wade_push::Counts;
 use wade_rooms::{Display, LogIndex, Mark, Result, View};
 use wade_store::{
@@ -29,6 +30,7 @@ use crate::{
         ask::Ask,
         response::{Events, Extras, RawFields, RoomEntry, StateEvents, TimelineEvent, Withdrawn},
         sent_members::SentInRoom,
+        summary::Summary,
         update::{JoinedUpdate, RoomUpdate},
     },
 };
@@ -125,6 +127,20 @@ impl RoomResult {
     pub(super) fn event_count(&self) -> usize {
         let events = self.events.as_ref().map(|it| it.timeline.len() + it.required_state.len());
         events.unwrap_or(0)
+    }
+
+    /// Names the room as it was when the user's stay ended, and sorts it by their member event.
+    fn describe_departure(&mut self, room: &UserRoom, user: &UserId) -> Result<()> {
+        let (Source::Graph(graph), Some(end)) = (&room.source, room.record.departure) else {
+            return Ok(());
+        };
+        let view = graph.view();
+        self.naming =
+            Some(naming(&view, end.state, Summary::at(&view, end.state, user)?.as_ref())?);
+        let own = room.record.event_id.as_deref().map(|id| view.find(id)).transpose()?.flatten();
+        self.bump_stamp =
+            own.map(|it| it.origin_server_ts().min(MilliSecondsSinceUnixEpoch::now()));
+        Ok(())
     }
 }
 
@@ -303,14 +319,20 @@ impl<'v> Visit<'v> {
                 entry.timeline.limited |= may_be_behind && entry.timeline.prev_batch.is_some();
                 let live = entry.timeline.events.len().min(usize::from(context.since.is_some()));
                 (result.initial, result.events) = (ask.since.is_none(), Some(events(*entry, live)));
+                if result.initial {
+                    result.describe_departure(room, &ask.session.user_id)?;
+                }
             }
             RoomUpdate::Joined(update) => {
                 result.initial = update.is_new;
                 result.unstable_expanded_timeline = ask.expands_timeline && !update.is_new;
                 result.bump_stamp = bump_stamp(&update, &ask, context)?;
-                result.naming = naming(&update)?;
                 let live = live_events(&update, context)?;
                 let JoinedUpdate { mut entry, view, end, .. } = *update;
+                // Without either, the state has not changed.
+                if entry.summary.is_some() || entry.partial_state.is_some() {
+                    result.naming = Some(naming(&view, end.state, entry.summary.as_ref())?);
+                }
                 result.sticky = std::mem::take(&mut entry.sticky.0);
                 (result.events, joined) = (Some(events(entry, live)), Some((view, end)));
             }
@@ -367,8 +389,7 @@ fn bump_stamp(
     Ok(time.map(|time| time.min(MilliSecondsSinceUnixEpoch::now())))
 }
 
-/// `None` if the state has not changed.
-fn naming(JoinedUpdate { entry, view, end, .. }: &JoinedUpdate) -> Result<Option<Naming>> {
+fn naming(view: &View, state: RoomState, summary: Option<&Summary>) -> Result<Naming> {
     /// The fields that name things, in whichever event has them.
     #[derive(Default, Deserialize)]
     struct Content {
@@ -377,22 +398,19 @@ fn naming(JoinedUpdate { entry, view, end, .. }: &JoinedUpdate) -> Result<Option
         displayname: Option<String>,
         avatar_url: Option<String>,
     }
-    if entry.summary.is_none() && entry.partial_state.is_none() {
-        return Ok(None);
-    }
     let content = |slot| -> Result<Content> {
-        let shown = end.state.known().event(view, slot)?.map(|it| view.shown(it)).transpose()?;
+        let shown = state.known().event(view, slot)?.map(|it| view.shown(it)).transpose()?;
         Ok(shown.and_then(|shown| shown.event.content_as()).unwrap_or_default())
     };
-    let heroes = entry.summary.iter().flat_map(|summary| summary.heroes()).map(|user| {
+    let heroes = summary.iter().flat_map(|summary| summary.heroes()).map(|user| {
         let Content { displayname, avatar_url, .. } = content(Slot::member(user))?;
         Ok(Hero { user_id: user.to_owned(), displayname, avatar_url })
     });
-    Ok(Some(Naming {
+    Ok(Naming {
         name: content(Slot::new("m.room.name", ""))?.name.filter(|name| !name.is_empty()),
         avatar: content(Slot::new("m.room.avatar", ""))?.url,
         heroes: heroes.collect::<Result<_>>()?,
-        joined_count: entry.summary.as_ref().map(|summary| summary.joined),
-        invited_count: entry.summary.as_ref().map(|summary| summary.invited),
-    }))
+        joined_count: summary.map(|summary| summary.joined),
+        invited_count: summary.map(|summary| summary.invited),
+    })
 }

@@ -80,3 +80,20 @@ async fn one_backup_too_many_replaces_an_empty_one_or_is_refused() {
         ada.get(&path).await.ok();
     }
 }
+
+#[tokio::test]
+async fn a_backups_etag_changes_only_with_its_keys() {
+    let server = World::new().wade().await;
+    let ada = server.user("ada").await;
+    let path = format!("/room_keys/keys/!room:a.test/session?version={}", create(&ada).await);
+    let empty = ada.get("/room_keys/version").await.text("etag");
+    assert_eq!(ada.delete(&path).await.text("etag"), empty);
+    let first = ada.put(&path, key(true, 5, 0)).await.text("etag");
+    assert_ne!(first, empty);
+    for no_better in [key(true, 5, 0), key(false, 0, 0)] {
+        assert_eq!(ada.put(&path, no_better).await.text("etag"), first);
+    }
+    let better = ada.put(&path, key(true, 4, 0)).await.text("etag");
+    assert_ne!(better, first);
+    assert_ne!(ada.delete(&path).await.text("etag"), better);
+}

@@ -1,7 +1,7 @@
 use serde_json::{Value, json};
 
 use super::{Scene, send_edu};
-use crate::harness::{Puppet, User, World};
+use crate::harness::{Puppet, User, World, eventually};
 
 fn presence_of<'s>(sync: &'s Value, user: &User) -> &'s Value {
     let mut events = sync["presence"]["events"].as_array().into_iter().flatten();
@@ -52,4 +52,55 @@ async fn a_malformed_or_foreign_update_hides_no_other_in_its_edu() {
     let status = async |user: &str| ada.get(&format!("/presence/{user}/status")).await.ok();
     assert_eq!(status(peer.user().as_str()).await["status_msg"], "Here");
     assert_eq!(status(&ada.id).await["status_msg"], Value::Null);
+}
+
+#[tokio::test]
+async fn a_status_message_and_its_removal_outlast_a_crash() {
+    let Scene { mut hub, ada, _other, .. } = Scene::new().await;
+    let path = format!("/presence/{}/status", ada.id);
+    for status in [json!("On leave"), json!("A \0 too"), Value::Null] {
+        ada.put(&path, json!({ "presence": "online", "status_msg": status })).await.ok();
+        hub.crash_and_restart().await;
+        assert_eq!(presence_of(&ada.sync(None).await, &ada)["status_msg"], status);
+    }
+}
+
+#[tokio::test]
+async fn another_servers_user_stays_online_through_our_restart() {
+    let Scene { world, mut hub, room, ada, _other, .. } = Scene::new().await;
+    let peer = Puppet::new(&world).await;
+    peer.join(&room, hub.name()).await;
+    for state in ["online", "unavailable", "offline"] {
+        let update = json!({ "user_id": peer.user(), "presence": state, "last_active_ago": 0, "status_msg": state });
+        send_edu(&peer, &hub, "m.presence", json!({ "push": [update] })).await;
+
+        hub.crash_and_restart().await;
+
+        let shown = ada.get(&format!("/presence/{}/status", peer.user())).await.ok();
+        assert_eq!([&shown["presence"], &shown["status_msg"]], [state; 2]);
+    }
+}
+
+#[tokio::test]
+async fn a_peer_is_told_of_a_user_who_does_not_come_back_after_our_restart() {
+    let Scene { mut hub, ada, bob, _other, .. } = Scene::new().await;
+    let path = format!("/presence/{}/status", ada.id);
+    let is = async |state: &str| (bob.get(&path).await.ok()["presence"] == state).then_some(());
+    ada.put(&path, json!({ "presence": "online" })).await.ok();
+    eventually("Ada is online", async || is("online").await).await;
+    hub.crash_and_restart().await;
+    eventually("Ada is offline", async || is("offline").await).await;
+}
+
+#[tokio::test]
+async fn a_change_of_presence_waits_for_a_peer_that_is_down() {
+    let Scene { world, mut hub, room, ada, _other, .. } = Scene::new().await;
+    let peer = Puppet::new(&world).await;
+    peer.join(&room, hub.name()).await;
+    peer.go_down();
+    let away = json!({ "presence": "offline", "status_msg": "Gone fishing" });
+    ada.put(&format!("/presence/{}/status", ada.id), away).await.ok();
+    hub.crash_and_restart().await;
+    peer.come_back();
+    peer.is_sent_edu_with("Gone fishing").await;
 }

@@ -47,6 +47,28 @@ impl Partial {
 }
 
 #[tokio::test]
+async fn the_furthest_receipt_of_each_thread_waits_for_a_peer_that_is_down() {
+    let world = World::new();
+    let (mut hub, peer) = tokio::join!(world.wade(), Puppet::new(&world));
+    let ada = hub.user("ada").await;
+    let room = ada.create_public_room().await;
+    peer.join(&room, hub.name()).await;
+    let (first, second) = (ada.say(&room, "One").await, ada.say(&room, "Two").await);
+    let third = ada.say(&room, "Three").await;
+    peer.go_down();
+    for event in [&first, &second, &first] {
+        ada.reads(&room, "m.read", event, json!({})).await.ok();
+    }
+    ada.reads(&room, "m.read", &third, json!({ "thread_id": "main" })).await.ok();
+
+    hub.crash_and_restart().await;
+    peer.come_back();
+
+    let sent = Value::from(peer.is_sent_edu_with(&third).await).to_string();
+    assert!(sent.contains(&second) && !sent.contains(&first), "{sent}");
+}
+
+#[tokio::test]
 async fn public_receipts_cross_servers_and_private_ones_reach_only_their_user() {
     let Scene { hub, room, ada, bob, _other, .. } = Scene::new().await;
     let cat = hub.user("cat").await;

@@ -49,3 +49,23 @@ async fn a_space_is_walked_depth_first_across_servers_and_shows_only_what_may_be
         .await
         .refused(403, "M_FORBIDDEN");
 }
+
+#[tokio::test]
+async fn only_an_invitee_can_preview_a_private_space_whose_id_names_no_server() {
+    let world = World::new();
+    let (hub, other) = tokio::join!(world.wade(), world.wade());
+    let (ada, bob, cat) = (hub.user("ada").await, other.user("bob").await, other.user("cat").await);
+    let options = json!({
+        "room_version": "12", "name": "Club", "preset": "private_chat",
+        "creation_content": { "type": "m.space" },
+    });
+    let club = ada.create_room(options).await;
+    ada.act(&club, "invite", &bob).await.ok();
+
+    let hierarchy = format!("/_matrix/client/v1/rooms/{club}/hierarchy");
+    let summary = format!("/_matrix/client/v1/room_summary/{club}");
+    assert_eq!(texts(&bob.get(&hierarchy).await.ok()["rooms"], "/name"), ["Club"]);
+    assert_eq!(bob.get(&summary).await.text("name"), "Club");
+    cat.get(&hierarchy).await.refused(403, "M_FORBIDDEN");
+    cat.get(&summary).await.refused(404, "M_NOT_FOUND");
+}

@@ -57,6 +57,40 @@ async fn an_upgrade_takes_along_the_settings_the_bans_and_the_ways_in() {
 }
 
 #[tokio::test]
+async fn an_upgrade_keeps_the_ban_of_a_user_of_any_level() {
+    const HIGHEST: i64 = (1 << 53) - 1;
+    let hub = World::new().wade().await;
+    let (ada, bob) = (hub.user("ada").await, hub.user("bob").await);
+    for (levels, founders) in [
+        (json!({ "users": { &bob.id: 150 } }), 151),
+        (json!({ "users_default": 200 }), 201),
+        (json!({ "users": { &bob.id: HIGHEST } }), HIGHEST),
+    ] {
+        let options = json!({ "room_version": "12", "preset": "public_chat", "power_level_content_override": levels });
+        let old = ada.create_room(options).await;
+        ada.act(&old, "ban", &bob).await.ok();
+
+        let new = upgrade(&ada, &old, "11").await;
+
+        bob.try_join(&new, hub.name()).await.refused(403, "M_FORBIDDEN");
+        let kept = ada.content(&new, "m.room.power_levels").await.ok();
+        assert_eq!(kept["users"][&ada.id], founders);
+        assert_eq!(kept["users"][&bob.id], levels["users"][&bob.id]);
+    }
+}
+
+#[tokio::test]
+async fn an_upgrade_makes_no_banned_user_a_creator() {
+    let hub = World::new().wade().await;
+    let (ada, bob) = (hub.user("ada").await, hub.user("bob").await);
+    let old = ada.create_public_room().await;
+    ada.act(&old, "ban", &bob).await.ok();
+    let body = json!({ "new_version": "12", "additional_creators": [bob.id] });
+    ada.post(&format!("/rooms/{old}/upgrade"), body).await.refused(400, "M_INVALID_PARAM");
+    ada.content(&old, "m.room.tombstone").await.refused(404, "M_NOT_FOUND");
+}
+
+#[tokio::test]
 async fn a_moderator_who_may_upgrade_a_room_gains_no_power_by_it() {
     let hub = World::new().wade().await;
     let (ada, bob) = (hub.user("ada").await, hub.user("bob").await);

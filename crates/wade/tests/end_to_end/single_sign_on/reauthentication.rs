@@ -120,3 +120,30 @@ async fn an_old_session_at_the_provider_logs_in_by_oauth_but_does_not_open_the_a
     );
     sign_on(app.url("account_management_uri")).await.refused(403, "just now");
 }
+
+/// A server with OAuth, the URL of its consent page, and a ticket for that from single sign-on.
+async fn at_the_consent_page() -> (Setup, String, String) {
+    let mut setup = Setup::start(json!({})).await;
+    setup.server.set("login.oauth", true).crash_and_restart().await;
+    let (page, mut browser) = (App::of(&setup.server).await.login_url(), Browser::default());
+    let request = browser.post(&page, &[("provider", "oidc")]).await.location();
+    let ticket = browser.get(&setup.provider.answer(&request, json!({}))).await.field("ticket");
+    (setup, page, ticket)
+}
+
+#[tokio::test]
+async fn a_new_password_ends_a_visit_that_began_with_single_sign_on() {
+    let (setup, page, ticket) = at_the_consent_page().await;
+    let reset = format!("/_synapse/admin/v1/reset_password/@ada:{}", setup.server.name());
+    let admin = setup.server.client().with_token(&setup.server.operator_token());
+    admin.post(&reset, json!({ "new_password": "another long password" })).await.ok();
+    post(&page, &[("ticket", &ticket), ("consent", "true")]).await.refused(403, "password");
+}
+
+#[tokio::test]
+async fn a_reload_of_the_consent_page_does_not_say_that_anything_was_done() {
+    let (_setup, page, ticket) = at_the_consent_page().await;
+    assert_eq!(post(&page, &[("ticket", &ticket)]).await.field("ticket"), ticket);
+    let again = post(&page, &[("ticket", &ticket)]).await;
+    assert!(again.text().contains("has expired") && !again.text().contains(&ticket), "{again:?}");
+}

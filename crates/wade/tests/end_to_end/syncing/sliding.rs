@@ -343,6 +343,22 @@ async fn a_new_connection_lists_a_room_that_its_user_was_kicked_from_and_none_th
 }
 
 #[tokio::test]
+async fn a_room_that_its_user_was_kicked_from_has_the_name_and_time_of_the_kick() {
+    let server = World::new().wade().await;
+    let (ada, bob) = (server.user("ada").await, server.user("bob").await);
+    let room = ada.create_room(json!({ "preset": "public_chat", "name": "Before" })).await;
+    bob.join(&room, server.name()).await;
+    ada.act(&room, "kick", &bob).await.ok();
+    ada.set_state(&room, "m.room.name", json!({ "name": "After" })).await;
+
+    let entry = &Slider::new(&bob, 10).now().await["rooms"][&room];
+
+    assert_eq!(entry["name"], "Before");
+    let kick = entry["timeline"].as_array().unwrap().last().unwrap();
+    assert_eq!(entry["bump_stamp"], kick["origin_server_ts"]);
+}
+
+#[tokio::test]
 async fn only_its_own_entries_narrow_a_wildcard() {
     let server = World::new().wade().await;
     let (ada, bob) = tokio::join!(server.user("ada"), server.user("bob"));

@@ -1,0 +1,43 @@
+//! Whom to ask about a room that we are not in. From version 12 its ID names no server.
+
+use ruma::{OwnedServerName, OwnedUserId, RoomId, serde::Raw};
+use serde::Deserialize;
+use wade_graph::Membership;
+use wade_http::Result;
+
+use crate::{Asker, Directory};
+
+#[derive(Deserialize)]
+struct Sent {
+    sender: OwnedUserId,
+}
+
+impl Directory {
+    /// The servers that the asker's invite or knock names come last, since anybody can send an invite.
+    pub(crate) async fn likely_residents(
+        &self,
+        asker: &Asker,
+        id: &RoomId,
+        via: &[OwnedServerName],
+    ) -> Result<Vec<OwnedServerName>> {
+        let mut servers = via.to_vec();
+        servers.extend(id.server_name().map(Into::into));
+        let (Asker::User(user), room) = (asker.clone(), id.to_owned()) else { return Ok(servers) };
+        let record = self.store.read(move |store| store.membership(&user, &room)).await?;
+        let open =
+            record.filter(|it| matches!(it.membership, Membership::Invite | Membership::Knock));
+        let Some(open) = open else { return Ok(servers) };
+        if let Some(outside) = open.outside {
+            servers.extend(outside.via.iter().cloned());
+            let preview = outside.stripped_state.iter().map(Raw::json);
+            let events = [&*outside.pdu].into_iter().chain(preview);
+            let sent = events.filter_map(|event| serde_json::from_str(event.get()).ok());
+            servers.extend(sent.map(|Sent { sender }| sender.server_name().to_owned()));
+        }
+        // The invite may have come before our last member left.
+        if let Some(room) = self.rooms.get(id) {
+            servers.extend(room.status().destinations.servers().cloned());
+        }
+        Ok(servers)
+    }
+}
