@@ -52,7 +52,7 @@ pub use self::{
     features::Features,
     membership::{Backfill, Existence, Leaving, Remote},
     reports::Reports,
-    restricted::{AUTHORISER, vouch_for},
+    restricted::{AUTHORISER, unsettled_rooms_that_admit, vouch_for},
 };
 
 /// The operator's choices about federation, beside those of [`wade_net::Settings`].

@@ -66,6 +66,21 @@ pub(super) async fn entitlement(rooms: &Rooms, room: &Room, user: &UserId) -> Re
     .into())
 }
 
+/// The rooms that give access to `room` and that we are in, but on whose state we cannot vouch yet.
+pub async fn unsettled_rooms_that_admit(
+    rooms: &Rooms,
+    room: &Room,
+    user: &UserId,
+) -> wade_http::Result<Vec<Room>> {
+    let user = user.to_owned();
+    let allowed = room.read(move |view| rooms_that_admit(view, &user)).await?;
+    let is_unsettled = |other: &Room| {
+        let status = other.status();
+        status.local_members > 0 && (status.state.is_partial() || status.catching_up.is_some())
+    };
+    Ok(allowed.iter().flatten().filter_map(|id| rooms.get(id)).filter(is_unsettled).collect())
+}
+
 /// A membership in a partial or an old state may be false, and our word cannot be taken back.
 async fn current(rooms: &Rooms, id: &RoomId) -> Option<Room> {
     let room = rooms.get(id)?;

@@ -21,6 +21,9 @@ pub(crate) struct Since {
     pub latest_date: u64,
     /// The same for the token that was lost.
     pub latest_lost_date: u64,
+    /// Where the holder last had a lazy answer, and so was shown partial rooms. Zero if it never had one.
+    /// `None` in a token of Synapse's or of an earlier version.
+    pub lazy_until: Option<StreamPosition>,
     pub unsent: Unsent,
 }
 
@@ -30,6 +33,8 @@ impl Since {
         let (text, unsent) = Unsent::split_off(text.unwrap_or_default());
         let (text, loss) = text.split_once('L').unwrap_or((text, ""));
         let (text, date) = text.split_once('H').unwrap_or((text, ""));
+        let (text, lazy_until) = text.split_once('Z').unwrap_or((text, ""));
+        let lazy_until = lazy_until.parse().ok().map(StreamPosition);
         let (latest_date, mut loss) = (date.parse().unwrap_or(0), loss.split('_'));
         let mut next = || loss.next()?.parse().ok();
         let earlier =
@@ -42,6 +47,7 @@ impl Since {
             // A room may still be held back from the client since the earlier loss.
             loss.shared = earlier.map_or(loss.shared, |earlier| earlier.shared.min(loss.shared));
             let (token, unsent) = (shared(loss, store), Unsent::default());
+            let lazy_until = lazy_until.min(Some(loss.shared));
             let (loss, latest_lost_date) = (Some(loss), latest_date);
             return Ok(Some(Self {
                 token,
@@ -49,6 +55,7 @@ impl Since {
                 is_lost: true,
                 latest_date,
                 latest_lost_date,
+                lazy_until,
                 unsent,
             }));
         }
@@ -63,6 +70,7 @@ impl Since {
             is_lost: false,
             latest_date,
             latest_lost_date,
+            lazy_until,
             unsent,
         }))
     }
@@ -91,6 +99,7 @@ impl Serialize for Since {
         let Self { token, latest_date, latest_lost_date, unsent, .. } = self;
         let loss = |Loss { shared, time }| format!("L{}_{time}_{latest_lost_date}", shared.0);
         let loss = self.loss.map(loss).unwrap_or_default();
-        serializer.collect_str(&format_args!("{token}H{latest_date}{loss}{unsent}"))
+        let lazy_until = self.lazy_until.map(|it| format!("Z{}", it.0)).unwrap_or_default();
+        serializer.collect_str(&format_args!("{token}{lazy_until}H{latest_date}{loss}{unsent}"))
     }
 }

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use ruma::{
     CanonicalJsonObject, OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, UserId,
     api::error::ErrorCode, events::StateEventType,
 };
 use serde_json::Value;
 use tokio::time::timeout;
-use wade_federation::{AUTHORISER, Leaving, Remote, vouch_for};
+use wade_federation::{AUTHORISER, Leaving, Remote, unsettled_rooms_that_admit, vouch_for};
 use wade_graph::{Draft, Membership, Slot};
 use wade_http::{MatrixError, Result};
 use wade_rooms::{MembershipRecord, Room, Rooms, View};
@@ -147,23 +148,59 @@ impl Memberships {
             via = self.remote.residents_among(room, via).await?;
         }
         if let Some(room) = room.filter(|room| is_resident(room) && !invite_is_ahead) {
-            let join_here = async {
-                let mut content = content.clone();
-                content.extend(vouch_for(&self.rooms, &room, user, user.server_name()).await?);
-                let join = Draft::membership(user, user, Membership::Join, content);
-                self.state_wait.send(&room, join, None).await
-            };
+            let unsettled = unsettled_rooms_that_admit(&self.rooms, &room, user).await?;
             let has_peers = room.status().destinations.servers().next().is_some();
-            match join_here.await {
-                Ok(_) => return Ok(()),
+            match self.join_here(&room, user, content.clone()).await {
+                Ok(()) => return Ok(()),
                 // The inviter may have joined a moment ago, and the room's other servers know it.
                 Err(refusal)
                     if is_invited && has_peers && *refusal.errcode() == ErrorCode::Forbidden => {}
                 Err(refusal) if !may_be_granted_elsewhere(&refusal) => return Err(refusal),
-                Err(_) => via.extend(room.read(servers_with_power).await?),
+                Err(_) => {
+                    via.extend(room.read(servers_with_power).await?);
+                    return self
+                        .join_elsewhere_or_later(&room, user, &via, content, &unsettled)
+                        .await;
+                }
             }
         }
         Ok(self.remote.join(id, user, &via, content).await?)
+    }
+
+    async fn join_here(
+        &self,
+        room: &Room,
+        user: &UserId,
+        mut content: CanonicalJsonObject,
+    ) -> Result<()> {
+        content.extend(vouch_for(&self.rooms, room, user, user.server_name()).await?);
+        let join = Draft::membership(user, user, Membership::Join, content);
+        self.state_wait.send(room, join, None).await.map(drop)
+    }
+
+    /// If no other server vouches for a restricted join, we may yet once one of the `unsettled` rooms is known.
+    async fn join_elsewhere_or_later(
+        &self,
+        room: &Room,
+        user: &UserId,
+        via: &[OwnedServerName],
+        content: CanonicalJsonObject,
+        unsettled: &[Room],
+    ) -> Result<()> {
+        let Err(failure) = self.remote.join(room.id(), user, via, content.clone()).await else {
+            return Ok(());
+        };
+        let mut waits = FuturesUnordered::from_iter(
+            unsettled.iter().map(|it| self.state_wait.until_settled(it)),
+        );
+        while let Some(wait) = waits.next().await {
+            wait?;
+            match self.join_here(room, user, content.clone()).await {
+                Err(refusal) if may_be_granted_elsewhere(&refusal) => {}
+                outcome => return outcome,
+            }
+        }
+        Err(failure.into())
     }
 
     pub(super) async fn knock(

@@ -172,6 +172,11 @@ impl StateWait {
         Ok(())
     }
 
+    pub(super) async fn until_settled(self, room: &Room) -> Result<()> {
+        self.full_state(room).await?;
+        self.until_caught_up(room).await
+    }
+
     /// State requests carry no transaction ID, so a repeat is known by changing nothing.
     pub(super) async fn set_state(self, room: &Room, draft: Draft) -> Result<OwnedEventId> {
         self.until_caught_up(room).await?;

@@ -16,6 +16,7 @@ use wade_store::{
 use super::{
     Ask, Sources,
     account_data::AccountDataUpdate,
+    held_back,
     presence::PresenceUpdate,
     receipts::{self, ReceiptsUpdate},
     response::{BasicEvent, Events, Extras, Preview, Response, Sections},
@@ -60,7 +61,11 @@ pub(super) fn answer(
 
     let Answer { account_data, ignored, receipts, .. } = answer;
     let filter = &ask.filter.account_data;
-    let partial_rooms = if ask.is_lazy() { PartialRooms::Shown } else { PartialRooms::Hidden };
+    let partial_rooms = match (ask.was_lazy(), ask.is_lazy()) {
+        (true, true) => PartialRooms::Shown,
+        (false, true) => PartialRooms::NewlyShown,
+        (_, false) => PartialRooms::Hidden,
+    };
     let received = Received {
         until: ask.acknowledged().unwrap_or_default(),
         unsent_from: ask.unsent.to_device_from,
@@ -74,6 +79,7 @@ pub(super) fn answer(
             is_lost: false,
             latest_date: rooms.latest_date().max(ask.latest_date),
             latest_lost_date: ask.after_loss.map_or(0, |since| since.latest_lost_date),
+            lazy_until: Some(ask.lazy_until_after(snapshot.now.position)),
             unsent: Unsent {
                 memberships_after: since.filter(|_| owes_memberships),
                 receipts_after: receipts.unsent_after(),
@@ -109,9 +115,10 @@ impl<'a> Answer<'a> {
         let mut ids = BTreeSet::from_iter(changed.rooms.keys());
         ids.extend(self.account_data.rooms().chain(self.receipts.rooms()));
         let owed_after = ask.unsent.memberships_after;
-        if ask.full_state || changed.user.has(Kind::Memberships) || owed_after.is_some() {
+        let are_all_due = ask.full_state || ask.has_turned_lazy();
+        if are_all_due || changed.user.has(Kind::Memberships) || owed_after.is_some() {
             let since = owed_after.or(ask.position());
-            let is_due = |room: &UserRoom| ask.full_state || has_moved(&room.record, since);
+            let is_due = |room: &UserRoom| are_all_due || has_moved(&room.record, since);
             ids.extend(rooms.by_id.iter().filter(|(_, room)| is_due(room)).map(|(id, _)| id));
         }
         let (only, not) = (ask.filter.room.rooms.as_deref(), &ask.filter.room.not_rooms);
@@ -124,7 +131,9 @@ impl<'a> Answer<'a> {
             let id = &*room.record.room_id;
             let (now, mut sent) = (self.snapshot.now, sent.in_room(id));
             let Some(ask) = self.ask.about(room, now)? else { return Ok(None) };
-            let extras = |is_new| self.extras(id, is_new || ask.is_lost());
+            let ask = held_back::resume(ask, room)?;
+            let is_behind = ask.is_lost() || ask.position() != self.ask.position();
+            let extras = |is_new| self.extras(id, is_new || is_behind);
             let update = RoomUpdate::of(room, &ask, now, &self.ignored, &mut sent, extras)?;
             Ok(update.map(|update| (id, update, sent)))
         };

@@ -31,6 +31,8 @@ pub(super) struct Ask {
     pub after_loss: Option<Since>,
     /// As in [`Since`].
     pub latest_date: u64,
+    /// As in [`Since`].
+    pub lazy_until: Option<StreamPosition>,
     pub unsent: Unsent,
     /// Where a sliding sync stood when we forgot what it had been sent. It may have the room from then.
     pub forgotten_at: Option<StreamPosition>,
@@ -102,6 +104,7 @@ impl Ask {
             full_state,
             after_loss: token.filter(|it| it.loss.is_some()),
             latest_date: token.map_or(0, |it| it.latest_date),
+            lazy_until: token.and_then(|it| it.lazy_until),
             unsent,
             forgotten_at: None,
             untold_after: None,
@@ -135,6 +138,7 @@ impl Ask {
             full_state: false,
             after_loss: None,
             latest_date: 0,
+            lazy_until: None,
             unsent: Unsent::default(),
             forgotten_at: None,
             untold_after: None,
@@ -157,6 +161,21 @@ impl Ask {
 
     pub(super) fn is_lazy(&self) -> bool {
         !self.filter.room.state.lazy_load_options.is_disabled()
+    }
+
+    /// Whether the client had a lazy answer at `since`. If its token does not say, its filter is taken to be the same.
+    pub(super) fn was_lazy(&self) -> bool {
+        self.lazy_until.map_or(self.is_lazy(), |until| Some(until) >= self.position())
+    }
+
+    /// Whether partial rooms were held back from the client, and are now due though nothing has happened in them.
+    pub(super) fn has_turned_lazy(&self) -> bool {
+        self.is_lazy() && !self.was_lazy()
+    }
+
+    /// [`Since::lazy_until`] for an answer at `now`.
+    pub(super) fn lazy_until_after(&self, now: StreamPosition) -> StreamPosition {
+        if self.is_lazy() { now } else { self.lazy_until.unwrap_or_default() }
     }
 
     /// Whether member events that the device has been sent before are left out.

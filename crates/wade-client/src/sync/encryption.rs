@@ -87,6 +87,9 @@ impl EncryptionSync {
                 snapshot.rooms.by_id.iter().filter(|(_, room)| room.record.position > window.since);
             rooms.extend(moved.map(|(id, _)| (id.clone(), Kinds::ALL)));
         }
+        if window.partial_rooms == PartialRooms::NewlyShown {
+            rooms.extend(snapshot.rooms.by_id.keys().map(|id| (id.clone(), Kinds::ALL)));
+        }
         self.device_lists.changes(window, snapshot.changed.user, rooms)
     }
 }

@@ -9,7 +9,7 @@ use ruma::{
     MilliSecondsSinceUnixEpoch, OwnedEventId, api::Direction::Backward, events::StateEventType,
 };
 use wade_graph::{Event, Graph, Lookup, Membership, Prefix, Slot};
-use wade_poll::{Source, UserRoom};
+use wade_poll::UserRoom;
 use wade_rooms::{Display, LogEntry, LogIndex, MadeUp, Result, View};
 use wade_store::{Loss, Moment, StreamPosition, change_index::Cursor};
 
@@ -113,15 +113,21 @@ impl Ask {
 
     /// What is asked about one room. `None` while it catches up, or the client would go backwards.
     pub(super) fn about(&self, room: &UserRoom, now: Moment) -> Result<Option<Cow<'_, Self>>> {
-        let (Some(since), Source::Graph(graph), true) =
-            (self.after_loss, &room.source, room.is_joined())
-        else {
+        let (Some(since), Some(graph)) = (self.after_loss, &room.graph) else {
             return Ok(Some(Cow::Borrowed(self)));
         };
         let view = graph.view();
-        let caught_up = view.caught_up()?;
-        if view.mark(now.position)?.is_some_and(|end| caught_up.is_after_mark(end)) {
-            return Ok(None);
+        if room.is_joined() {
+            let caught_up = view.caught_up()?;
+            if view.mark(now.position)?.is_some_and(|end| caught_up.is_after_mark(end)) {
+                return Ok(None);
+            }
+        } else {
+            // A room that the user has left since the token may have been held back until then.
+            let stay = since.token.mark(&view)?.zip(room.record.departure);
+            if stay.is_none_or(|(at_since, left)| left.log_end <= at_since.log_end) {
+                return Ok(Some(Cow::Borrowed(self)));
+            }
         }
         Ok(Some(since.untold_loss(&view)?.map_or(Cow::Borrowed(self), |loss| {
             Cow::Owned(Self {

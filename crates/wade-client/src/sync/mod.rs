@@ -12,6 +12,7 @@ mod account_data;
 mod answer;
 mod ask;
 mod encryption;
+mod held_back;
 mod hidden_stay;
 mod lazy_devices;
 mod lost;
@@ -35,7 +36,7 @@ use std::sync::Arc;
 
 use ruma::api::client::sync::sync_events::v3::Request;
 use wade_http::{Incoming, JsonStream, Result};
-use wade_poll::Poller;
+use wade_poll::{Poller, Snapshot};
 use wade_store::Store;
 
 use self::{
@@ -76,13 +77,17 @@ pub(crate) async fn sync(
         false => SentMembers::default(),
     };
     let (poll, mut seen) = (poller.poll(user_id, Some(device_id), ask.timeout), ask.since);
+    let mut is_due = ask.has_turned_lazy();
     loop {
         let (asked, sources, mut sent) = (ask.clone(), sources.clone(), sent.clone());
-        let read = poll.next(seen, move |store, snapshot| {
+        let read = move |store: &Store, snapshot: &Snapshot| {
             let response = answer::answer(store, &sources, snapshot, &asked, &mut sent)?;
             Ok((response.is_empty(), response.into_body()?, snapshot.cursor, sent))
-        });
-        let (is_empty, body, next_batch, sent) = read.await?;
+        };
+        let (is_empty, body, next_batch, sent) = match std::mem::take(&mut is_due) {
+            true => poll.now(seen, read).await?,
+            false => poll.next(seen, read).await?,
+        };
         if !is_empty || poll.has_expired() {
             cache.keep(&ask.session, next_batch, sent);
             return Ok(body);

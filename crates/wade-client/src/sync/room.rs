@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ruma::{EventId, OwnedEventId};
 use wade_account_data::IgnoredUsers;
-use wade_graph::{Event, Membership, Slot};
+use wade_graph::{Entry, Event, Membership, Slot};
 use wade_rooms::{LogIndex, Mark, MembershipRecord, Result, View};
 use wade_store::{Moment, StreamPosition};
 
@@ -62,7 +62,8 @@ impl Start {
     fn of(view: &View, ask: &Ask, record: &MembershipRecord, at: Option<Mark>) -> Result<Self> {
         let Some(mark) = at else { return Ok(Self::Afresh) };
         let membership = mark.state.known_membership(view, &ask.session.user_id)?;
-        Ok(if membership == Some(Membership::Join) && !is_held_back(ask, mark) {
+        let was_held_back = mark.state.is_partial() && !ask.was_lazy();
+        Ok(if membership == Some(Membership::Join) && !was_held_back {
             match may_have_been_kept_out(view, ask, record, mark)? {
                 true => Self::Returning { log_end: mark.log_end, shown_until: mark.log_end },
                 false => Self::Following(mark),
@@ -151,7 +152,8 @@ impl<'a> Joined<'a> {
     pub(super) fn entry(self, extras: Extras, sent: &mut SentInRoom) -> Result<Option<RoomEntry>> {
         let Self { window: ref window @ Window { ask, at_since, end, .. }, is_return, now } = self;
         let wants_more = ask.full_state || ask.expands_timeline || ask.lacks_sticky_events;
-        if at_since == Some(end) && !wants_more && extras.is_empty() {
+        let is_released = end.state.is_partial() && ask.has_turned_lazy();
+        if at_since == Some(end) && !wants_more && !is_released && extras.is_empty() {
             return Ok(None);
         }
         let timeline = Timeline::of(window)?;
@@ -161,6 +163,9 @@ impl<'a> Joined<'a> {
         let members = heroes.chain(sticky.iter().map(|event| Slot::member(event.sender())));
         let state = StateUpdate::of(window, &timeline, members, sent)?;
         let has_state = !state.events.is_empty();
+        // Sliding sync names the room, whatever state it was asked for.
+        let has_naming = ask.required_state.is_some()
+            && (summary.is_some() || !window.changed_content()?.is_empty());
 
         let has_withdrawals = at_since.is_none_or(|mark| mark.withdrawals != end.withdrawals);
         let is_told = has_withdrawals && (is_return || !window.was_joined_after_forgetting()?);
@@ -192,6 +197,7 @@ impl<'a> Joined<'a> {
             .map(|it| it.formatted(&ask.format))
             .collect();
         let is_news = has_state
+            || has_naming
             || !entry.sticky.0.is_empty()
             || !entry.timeline.events.is_empty()
             || entry.timeline.limited
@@ -288,6 +294,25 @@ impl Window<'_> {
         // This is the last that the client hears of the room, so it cannot wait for the notice.
         let mut rows = view.noticed_from(since)?.into_iter().chain(view.status().untold_from);
         Ok(rows.any(|row| row < self.end.log_end))
+    }
+
+    /// The entries of the state that have got or lost their content since the token.
+    pub(super) fn changed_content(&self) -> Result<Vec<Entry>> {
+        let may_have = self.at_since.is_some_and(|it| it.withdrawals != self.end.withdrawals);
+        let since = self.ask.position().filter(|_| may_have);
+        since.map_or(Ok(Vec::new()), |since| self.changed_content_after(since))
+    }
+
+    pub(super) fn changed_content_after(&self, since: StreamPosition) -> Result<Vec<Entry>> {
+        let (view, mut entries) = (&self.viewer.view, Vec::new());
+        for hash in view.store().content_changes(view.number(), since)? {
+            if let Some(entry) = view.find(&hash.event_id())?.and_then(|event| event.entry())
+                && self.end.state.known().get(view, entry.slot)? == Some(entry)
+            {
+                entries.push(entry);
+            }
+        }
+        Ok(entries)
     }
 
     /// The sticky events that are new to the client, and that `timeline` lacks.

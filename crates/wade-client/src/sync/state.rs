@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use wade_graph::{Change, Entry, EventIndex, Graph, Membership, Prefix, RoomState, Slot, State};
 use wade_rooms::{LogEntry, LogIndex, Mark, Result, View};
+use wade_store::StreamPosition;
 
 use super::{Style, room::Window, sent_members::SentInRoom, timeline::Timeline};
 
@@ -42,8 +43,8 @@ impl StateUpdate {
         if let Some(at_since) = window.at_since.filter(|_| !is_comparable) {
             plan.correct(at_since)?;
         }
-        if window.at_since.is_some_and(|it| it.withdrawals != end.withdrawals) {
-            plan.add_content_changes(timeline)?;
+        for entry in window.changed_content()? {
+            plan.add_content_change(entry)?;
         }
         if ask.is_lazy() {
             let mut wanted = Vec::from_iter(heroes);
@@ -52,15 +53,16 @@ impl StateUpdate {
                 *sent = SentInRoom::default();
                 wanted.push(Slot::member(&ask.session.user_id));
             }
-            plan.add_members(timeline, wanted, sent)?;
+            plan.add_members(wanted, sent)?;
         }
-        plan.finish(timeline)
+        plan.finish()
     }
 }
 
 struct Plan<'w> {
     window: &'w Window<'w>,
     view: &'w View,
+    timeline: &'w Timeline,
     /// What the client has, or would have if it did not load lazily.
     base: State,
     end: RoomState,
@@ -71,7 +73,7 @@ struct Plan<'w> {
 }
 
 impl<'w> Plan<'w> {
-    fn new(window: &'w Window<'w>, timeline: &Timeline) -> Result<Self> {
+    fn new(window: &'w Window<'w>, timeline: &'w Timeline) -> Result<Self> {
         let view = &window.viewer.view;
         let mut in_timeline = HashMap::new();
         if window.ask.style == Style::StateBefore {
@@ -87,6 +89,7 @@ impl<'w> Plan<'w> {
         Ok(Self {
             window,
             view,
+            timeline,
             base: window.start.followed().map_or(State::EMPTY, |mark| mark.state.known()),
             end: window.end.state,
             in_timeline,
@@ -109,20 +112,26 @@ impl<'w> Plan<'w> {
         Ok(())
     }
 
-    /// Gives again the entries that have got their content, or have lost it by a redaction that the
-    /// `timeline` lacks.
-    fn add_content_changes(&mut self, timeline: &Timeline) -> Result<()> {
-        let (view, Some(since)) = (self.view, self.window.ask.position()) else { return Ok(()) };
-        for hash in view.store().content_changes(view.number(), since)? {
-            if let Some(event) = view.find(&hash.event_id())?
-                && let Some(entry) = event.entry().filter(|it| !timeline.has(it.event))
-                && self.end.known().get(view, entry.slot)? == Some(entry)
-                && view.shown(event)?.redacted_because.is_none_or(|it| !timeline.has(it.index))
-            {
-                self.replace(entry.slot, None, Some(entry));
-            }
+    /// Gives again an entry that has got its content, or has lost it by a redaction that the timeline lacks.
+    fn add_content_change(&mut self, entry: Entry) -> Result<()> {
+        let redaction = self.view.shown(self.view.event(entry.event)?)?.redacted_because;
+        if !self.timeline.has(entry.event)
+            && redaction.is_none_or(|it| !self.timeline.has(it.index))
+        {
+            self.replace(entry.slot, None, Some(entry));
         }
         Ok(())
+    }
+
+    /// Empties the slots that the client may have from the state `had`, and the room no longer has.
+    fn remove_what_is_gone(&mut self, had: RoomState) -> Result<()> {
+        let skips_members = self.end.is_partial() || had.is_partial() && self.window.ask.is_lazy();
+        let scope = if skips_members { Prefix::NOT_MEMBERS } else { Prefix::ALL };
+        had.known().visit_diff(self.view, self.end.known(), scope, &mut |change: Change| {
+            if let (Some(old), None) = (change.old, change.new) {
+                self.removed.insert(change.slot, old.event);
+            }
+        })
     }
 
     /// Tells a client that has `old` in `slot` that the room has `new` there.
@@ -144,6 +153,13 @@ impl<'w> Plan<'w> {
         let (followed, ends) =
             (start.followed(), &self.view.recent_ends_for(&ask.session.user_id)?);
         let may_have_any = followed.is_some_and(|it| self.view.has_forgotten_ends_before(it));
+        // Sliding sync has the client drop a room that it gives afresh.
+        if followed.is_none()
+            && ask.required_state.is_none()
+            && let Some(kept) = self.kept_state(at_since)?
+        {
+            self.remove_what_is_gone(kept)?;
+        }
         if self.end.is_partial() {
             // Its members are brought to the end of the participation that it followed. That is
             // what they are corrected against when the new one has full state.
@@ -159,12 +175,10 @@ impl<'w> Plan<'w> {
                     self.renew_members(end.state)?;
                 }
             }
-        } else if at_since.state.is_partial() && !ask.is_lazy() {
+        } else if at_since.state.is_partial() && !ask.is_lazy() && followed.is_none() {
             // The room was held back from it, and it is now sent all the state.
             for end in ends.iter().filter(|end| !end.state.is_partial()) {
-                let changes = end.state.known().diff(self.view, self.end.known(), Prefix::ALL)?;
-                let gone = changes.into_iter().filter(|change| change.new.is_none());
-                self.removed.extend(gone.filter_map(|it| Some((it.slot, it.old?.event))));
+                self.remove_what_is_gone(end.state)?;
             }
         } else if let Some(start) = followed {
             for &had in [&start].into_iter().chain(ends).chain(&self.departure()?) {
@@ -180,7 +194,7 @@ impl<'w> Plan<'w> {
                 for &had in earlier.chain([&left]) {
                     self.correct_members(had, self.end)?;
                 }
-            } else if self.had_been_joined(at_since)? {
+            } else if self.end_of_stay_before(at_since)?.is_some() {
                 // Only the last departure is kept, and the client has the members of an earlier one.
                 self.renew_members(self.end)?;
             }
@@ -193,14 +207,25 @@ impl<'w> Plan<'w> {
         Ok(self.view.membership(&self.window.ask.session.user_id)?.and_then(|it| it.departure))
     }
 
-    /// Whether the user had been in the room at any time before `mark`.
-    fn had_been_joined(&self, mark: Mark) -> Result<bool> {
+    /// The member event that ended the user's last stay before `mark`, or their join if that goes on there.
+    fn end_of_stay_before(&self, mark: Mark) -> Result<Option<EventIndex>> {
         let slot = Slot::member(&self.window.ask.session.user_id);
-        let mut member = mark.state.known().event(self.view, slot)?;
+        let (mut member, mut exit) = (mark.state.known().event(self.view, slot)?, None);
         while let Some(outside) = member.take_if(|it| it.membership() != Some(Membership::Join)) {
             member = self.view.find_in_slot(outside.auth_events(), slot)?;
+            exit = Some(outside.index);
         }
-        Ok(member.is_some())
+        Ok(member.map(|join| exit.unwrap_or(join.index)))
+    }
+
+    /// What a client that does not follow the room still has from the user's last stay before its token.
+    fn kept_state(&self, at_since: Mark) -> Result<Option<RoomState>> {
+        let Some(left) = self.departure()? else { return Ok(None) };
+        if left.log_end <= at_since.log_end {
+            return Ok(Some(left.state));
+        }
+        let exit = self.end_of_stay_before(at_since)?.map(|exit| self.view.log_entry(exit));
+        Ok(exit.transpose()?.flatten().map(|entry| entry.state))
     }
 
     /// Sends every member of the `full` state to a lazy client of which we cannot tell what it has.
@@ -215,12 +240,29 @@ impl<'w> Plan<'w> {
 
     /// For a lazy client with members from `start`. What it is now being shown outranks `later`.
     fn correct_members(&mut self, start: Mark, later: RoomState) -> Result<()> {
-        let suspects = if start.state.is_partial() && !later.is_partial() {
+        let suspects: Vec<_> = if start.state.is_partial() && !later.is_partial() {
             self.partial_members(start)?
         } else {
             let changes = start.state.known().diff(self.view, later.known(), Prefix::MEMBERS)?;
             changes.into_iter().map(|it| (it.slot, it.old.map(|old| old.event))).collect()
         };
+        if start.withdrawals != self.window.end.withdrawals || start.state.is_partial() {
+            // A partial state lacks the members that were only cited, so their changes were not told.
+            let told_until = match start.state.is_partial() {
+                true => LogIndex::start_of(start.log_end.participation()),
+                false => start.log_end,
+            };
+            let had: HashSet<_> = suspects.iter().filter_map(|(_, had)| *had).collect();
+            for entry in
+                self.window.changed_content_after(position_before(self.view, told_until)?)?
+            {
+                if had.contains(&entry.event)
+                    || start.state.known().get(self.view, entry.slot)? == Some(entry)
+                {
+                    self.add_content_change(entry)?;
+                }
+            }
+        }
         for (slot, had) in suspects {
             let at_end = self.end.known().get(self.view, slot)?;
             self.replace(slot, had, at_end.or(later.known().get(self.view, slot)?));
@@ -247,13 +289,8 @@ impl<'w> Plan<'w> {
     }
 
     /// The members whom a lazy-loading client needs in order to show this answer.
-    fn add_members(
-        &mut self,
-        timeline: &Timeline,
-        wanted: Vec<Slot>,
-        sent: &mut SentInRoom,
-    ) -> Result<()> {
-        let senders = timeline.entries.iter().rev().map(|entry| &entry.event);
+    fn add_members(&mut self, wanted: Vec<Slot>, sent: &mut SentInRoom) -> Result<()> {
+        let senders = self.timeline.entries.iter().rev().map(|entry| &entry.event);
         let senders = senders.map(|event| (Slot::member(event.sender()), Some(event)));
         let mut seen = HashSet::new();
         for (slot, spoke) in senders.chain(wanted.into_iter().map(|slot| (slot, None))) {
@@ -274,10 +311,10 @@ impl<'w> Plan<'w> {
         Ok(())
     }
 
-    fn finish(mut self, timeline: &Timeline) -> Result<StateUpdate> {
+    fn finish(mut self) -> Result<StateUpdate> {
         // A member whom the timeline is about is not always among the changes, or the senders.
         if self.window.ask.style != Style::StateBefore {
-            for slot in timeline.entries.iter().filter_map(|entry| entry.event.slot()) {
+            for slot in self.timeline.entries.iter().filter_map(|entry| entry.event.slot()) {
                 self.replace(slot, None, self.end.known().get(self.view, slot)?);
             }
         }
@@ -299,4 +336,17 @@ impl<'w> Plan<'w> {
         let emptied = wanted(Vec::from_iter(self.removed))?;
         Ok(StateUpdate { events: wanted(self.events)?, removed, emptied })
     }
+}
+
+/// The last position at which the room's log ended before `log_end`.
+fn position_before(view: &View, log_end: LogIndex) -> Result<StreamPosition> {
+    let (mut low, mut high) = (0, view.store().position().0);
+    while low + 1 < high {
+        let middle = u64::midpoint(low, high);
+        match view.mark(StreamPosition(middle))?.is_none_or(|mark| mark.log_end < log_end) {
+            true => low = middle,
+            false => high = middle,
+        }
+    }
+    Ok(StreamPosition(low))
 }

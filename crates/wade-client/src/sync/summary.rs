@@ -25,7 +25,11 @@ impl Summary {
     pub(super) fn of(window: &Window) -> Result<Option<Self>> {
         let is_same = window.start.followed().is_some_and(|start| start.state == window.end.state);
         let Some(state) = window.end.state.full() else { return Ok(None) };
-        if is_same && !window.ask.full_state && !has_just_lost_a_name(window)? {
+        if is_same
+            && !window.ask.full_state
+            && !has_just_lost_a_name(window)?
+            && window.changed_content()?.is_empty()
+        {
             return Ok(None);
         }
         let is_named = has(window, StateEventType::RoomName, "name")?

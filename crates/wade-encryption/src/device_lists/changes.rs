@@ -36,6 +36,8 @@ pub struct Window<'u> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PartialRooms {
     Shown,
+    /// They were hidden at the start of the window.
+    NewlyShown,
     Hidden,
 }
 
@@ -82,6 +84,8 @@ impl DeviceLists {
     ) -> Result<()> {
         let state_at = |position| view.mark(position).map(|mark| mark.map(|mark| mark.state));
         let (start_state, end_state) = (state_at(window.since)?, state_at(window.until)?);
+        let start_state = start_state
+            .filter(|it| !it.is_partial() || window.partial_rooms == PartialRooms::Shown);
         if start_state == end_state && !kinds.has(Kind::DeviceLists) {
             return Ok(());
         }
@@ -140,7 +144,7 @@ impl Window<'_> {
     /// `state`, if in it the user's client follows the devices of the room's members.
     fn followed(self, view: &View, state: Option<RoomState>) -> Result<Option<RoomState>> {
         let is_shown =
-            |state: &RoomState| !state.is_partial() || self.partial_rooms == PartialRooms::Shown;
+            |state: &RoomState| !state.is_partial() || self.partial_rooms != PartialRooms::Hidden;
         let Some(state) = state.filter(is_shown) else { return Ok(None) };
         let is_joined = state.known_membership(view, self.user)? == Some(Membership::Join);
         Ok((is_joined && is_tracked(view, state)?).then_some(state))

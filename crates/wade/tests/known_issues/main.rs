@@ -129,6 +129,7 @@ fixed! { disks:
     after_an_empty_disk_a_receipt_brings_us_back_to_a_silent_room,
     a_message_that_a_policy_server_refused_is_no_sign_of_a_lost_disk,
     a_restored_server_signs_only_once_it_has_its_own_events,
+    a_room_that_is_left_right_after_a_restore_is_put_right_in_the_client,
     the_end_of_an_invite_is_shown_once_despite_an_old_disk,
     three_names_cannot_keep_a_restored_server_from_signing,
     three_names_cannot_make_a_restored_server_sign_while_it_is_behind,
@@ -218,6 +219,7 @@ fixed! { backdating:
 
 fixed! { redacted_copies:
     a_redaction_during_an_absence_is_applied_through_a_later_resident,
+    a_redaction_that_first_came_stripped_reaches_clients,
     a_kicks_reason_is_not_taken_for_a_redactions_target,
     a_deleted_typo_redacts_nothing_of_an_erased_user,
     a_deleted_typo_redacts_no_message_that_a_newcomer_has_stripped,

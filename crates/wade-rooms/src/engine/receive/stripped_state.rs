@@ -11,7 +11,7 @@ use std::{
 
 use ruma::events::TimelineEventType;
 use wade_graph::{Event, EventIndex, Graph, Membership, Pdu, Prefix, RoomState};
-use wade_store::Batch;
+use wade_store::{Batch, rooms::Display};
 
 use crate::{
     ContentSearch, Result,
@@ -105,6 +105,7 @@ impl Engine {
 
     /// Puts the `whole` event in the place of its stripped copy, and corrects what rested on that.
     pub(super) fn restore(&mut self, index: EventIndex, whole: &Pdu) -> Result<()> {
+        let had_target = self.buffer.event(index)?.redacts(self.version).is_some();
         self.buffer.restore(index, whole.clone())?;
         let (event, was_rejected) =
             (self.buffer.event(index)?, self.buffer.meta(index)?.is_rejected());
@@ -112,6 +113,15 @@ impl Engine {
         self.review_if_levels(&event);
         self.review_if_levels_are_redacted_by(&event)?;
         self.note_state_redacted_by(&event)?;
+        if let Some(row) = self.row_of(index)?.filter(|row| row.display != Display::Hidden) {
+            // Clients have it blank, and no timeline may repeat it.
+            self.gap_notices.owe(row.log_index);
+            if !had_target && event.redacts(self.version).is_some() {
+                // Bridges were not given it at all.
+                self.buffer.batch.add_reinstatement(self.buffer.cache.number, row.log_index);
+                self.log.count_correction();
+            }
+        }
         if event.state_key().is_none() {
             return Ok(());
         }

@@ -134,6 +134,36 @@ async fn state_events_that_lose_keep_nothing_else_from_a_client() {
 }
 
 #[tokio::test]
+async fn a_returning_client_loses_a_name_that_resolution_removed_meanwhile() {
+    let world = World::new();
+    let hub = world.wade().await;
+    let (ada, bob) = (hub.user("ada").await, hub.user("bob").await);
+    let room = ada.create_public_room().await;
+    let mut senior = Moderator::appoint(&world, &hub, &ada, &room).await;
+    let levels = |bobs: u8| json!({ "users": { senior.puppet.user(): 100, &bob.id: bobs } });
+    bob.join(&room, hub.name()).await;
+    senior.levels = ada.set_state(&room, "m.room.power_levels", levels(50)).await;
+    bob.set_state(&room, "m.room.name", json!({ "name": "Bob's" })).await;
+    let mut followers = Follower::of_every_kind(&bob, &room).await;
+    followers.push(Follower::lazy(&bob, &room));
+    sync_all(&mut followers).await;
+    bob.leave(&room).await;
+    let demotion = senior.set(&hub, "m.room.power_levels", levels(0), &senior.levels).await;
+    until_held(&ada, &room, &demotion).await;
+    ada.content(&room, "m.room.name").await.refused(404, "M_NOT_FOUND");
+    sync_all(&mut followers).await;
+    let mut sleeper = followers.pop().unwrap();
+
+    bob.join(&room, hub.name()).await;
+    assert_all_catch_up(&mut followers).await;
+
+    bob.leave(&room).await;
+    bob.join(&room, hub.name()).await;
+    sleeper.sync().await;
+    sleeper.assert_agrees_with_server().await;
+}
+
+#[tokio::test]
 async fn a_soft_failed_event_reaches_the_state_but_not_the_timeline() {
     let world = World::new();
     let hub = world.wade().await;

@@ -6,6 +6,7 @@ mod filters;
 mod follower;
 mod late;
 mod partial;
+mod redacted_state;
 mod sleepers;
 mod sliding;
 mod stream;

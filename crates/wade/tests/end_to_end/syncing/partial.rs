@@ -80,6 +80,73 @@ async fn an_eager_client_gets_the_room_when_it_is_whole() {
 }
 
 #[tokio::test]
+async fn a_change_of_filter_during_or_after_partial_state_loses_and_repeats_nothing() {
+    let Scene { hub, gate, newcomer: _running, room, bob, .. } = Scene::new(600).await;
+    bob.join(&room, hub.name()).await;
+    let filters = [Follower::eager(&bob, &room).filter, Follower::lazy(&bob, &room).filter];
+    // The bits of a follower's number say in which rounds it is lazy.
+    let mut followers = Vec::from_iter((0..16).map(|_| Follower::eager(&bob, &room)));
+    let mut said = Vec::new();
+    for round in 0..4 {
+        let is_full = round == 3;
+        if is_full {
+            gate.release();
+            bob.state(&room).await;
+        }
+        said.push(bob.say(&room, "Hello").await);
+        for (number, follower) in followers.iter_mut().enumerate() {
+            follower.filter = filters[(number >> round) & 1].clone();
+            let entry = follower.sync().await;
+            if is_full || follower.is_lazy() {
+                assert!(said.iter().all(|id| follower.shown.contains(id)), "{number} in {round}");
+            } else {
+                assert!(entry.is_null());
+            }
+        }
+    }
+    assert_all_catch_up(&mut followers).await;
+}
+
+#[tokio::test]
+async fn a_client_that_turns_lazy_gets_a_silent_partial_room_at_once() {
+    let Scene { hub, gate: _held, newcomer: _running, room, ada, bob, .. } = Scene::new(600).await;
+    ada.set_state(&room, "m.room.encryption", json!({ "algorithm": "m.megolm.v1.aes-sha2" })).await;
+    bob.join(&room, hub.name()).await;
+    let mut eager = Follower::eager(&bob, &room);
+    assert!(eager.sync().await.is_null());
+
+    let lazy = escape(&json!({ "room": Follower::lazy(&bob, &room).filter }).to_string());
+    let path = format!("/sync?timeout=600000&filter={lazy}&since={}", eager.since.unwrap());
+    let sync = bob.get(&path).await.ok();
+
+    assert_eq!(texts(&sync["rooms"]["join"][&room]["state"]["events"], "/content/name"), ["Weir"]);
+    assert!(texts(&sync["device_lists"]["changed"], "").contains(&bob.id));
+}
+
+#[tokio::test]
+async fn a_space_that_was_just_joined_lets_its_member_into_a_local_room() {
+    for wait_s in [0, 600] {
+        let Scene { hub, gate, newcomer, room: space, bob, .. } = Scene::new(wait_s).await;
+        let (dan, eve) = (newcomer.user("dan").await, newcomer.user("eve").await);
+        let room = dan.create_public_room().await;
+        let allow = json!([{ "type": "m.room_membership", "room_id": space }]);
+        let rule = json!({ "join_rule": "restricted", "allow": allow });
+        dan.set_state(&room, "m.room.join_rules", rule).await;
+        bob.join(&space, hub.name()).await;
+
+        let (member, stranger) =
+            (bob.try_join(&room, newcomer.name()), eve.try_join(&room, newcomer.name()));
+        if wait_s == 0 {
+            member.await.refused(503, REFUSAL);
+            continue;
+        }
+        let (member, stranger, ()) = tokio::join!(member, stranger, async { gate.release() });
+        member.ok();
+        stranger.refused(403, "M_FORBIDDEN");
+    }
+}
+
+#[tokio::test]
 async fn what_needs_every_member_is_refused_and_the_rest_is_answered() {
     let Scene { hub, gate, newcomer, room, ada, cat, bob, .. } = Scene::new(0).await;
     bob.join(&room, hub.name()).await;

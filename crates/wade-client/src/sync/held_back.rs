@@ -1,0 +1,33 @@
+//! A partial room that a client followed lazily, until it asked for all members.
+//!
+//! The room is held back from then on (ruling 7), while the client's token moves on.
+
+use std::borrow::Cow;
+
+use wade_graph::Membership;
+use wade_poll::UserRoom;
+use wade_rooms::Result;
+use wade_store::change_index::Cursor;
+
+use super::{Ask, update::has_moved};
+
+/// Takes `ask` back to the client's last lazy answer, if it has heard nothing of the room since.
+pub(super) fn resume<'a>(mut ask: Cow<'a, Ask>, room: &UserRoom) -> Result<Cow<'a, Ask>> {
+    let may_have_news = room.is_joined() || has_moved(&room.record, ask.position());
+    let until = ask.lazy_until.filter(|_| may_have_news && !ask.was_lazy());
+    let (Some(until), Some(since), Some(graph)) = (until, ask.position(), &room.graph) else {
+        return Ok(ask);
+    };
+    let view = graph.view();
+    if until != Default::default()
+        && let Some(held) = view.mark(since)?.filter(|mark| mark.state.is_partial())
+        && let Some(shown) = view.mark(until)?.filter(|mark| mark.state.is_partial())
+        && shown.log_end.participation() == held.log_end.participation()
+        && shown.state.known_membership(&view, &ask.session.user_id)? == Some(Membership::Join)
+        // A departure is never held back.
+        && room.record.departure.is_none_or(|left| left.log_end <= shown.log_end || left.log_end > held.log_end)
+    {
+        ask.to_mut().since = Some(Cursor { position: until, ..Cursor::default() });
+    }
+    Ok(ask)
+}
