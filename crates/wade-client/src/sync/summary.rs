@@ -24,7 +24,11 @@ impl Summary {
     /// `None` if the client has it already, and during partial state (ruling 7).
     pub(super) fn of(window: &Window) -> Result<Option<Self>> {
         let is_same = window.start.followed().is_some_and(|start| start.state == window.end.state);
-        if is_same && !window.ask.full_state && !has_just_lost_a_name(window)? {
+        if is_same
+            && !window.ask.full_state
+            && !has_just_lost_a_name(window)?
+            && window.changed_content()?.is_empty()
+        {
             return Ok(None);
         }
         Self::at(&window.viewer.view, window.end.state, &window.ask.session.user_id)
