@@ -43,7 +43,7 @@ use self::{
     fast_join::Prefetch,
     flow::Flow,
     own_parents::may_be_for_its_parents,
-    resume::{is_given_up, may_have_been_taken},
+    resume::{Through, is_given_up, may_have_been_taken},
     unanswered::Unanswered,
 };
 use super::{
@@ -216,12 +216,12 @@ impl Remote {
         let conclude = |sent| self.enter(sent, &via, asked, departure);
         let send_one = |signed: Signed| async move {
             if self.has_left_since(&join.room, &join.user, departure).await?
-                || self.may_undo_a_kick(&signed, earlier).await?
+                || self.may_undo_a_kick(&signed, earlier, Through::AnyResident).await?
             {
                 return Err(refusal(HAS_LEFT));
             }
             // The other resident may still answer, so this does not end the attempt.
-            if self.may_undo_a_kick(&signed, &unanswered.joins()).await? {
+            if self.may_undo_a_kick(&signed, &unanswered.joins(), Through::OtherResidents).await? {
                 return Err(Failure::bad_answer(&signed.server, "its offer may follow a kick"));
             }
             let sent = self.note_as_sent(&signed.event).await?;

@@ -96,6 +96,11 @@ fixed! { lost_targets:
     a_redacted_redaction_is_applied_after_an_outage,
 }
 
+known_issues! { waits:
+    a_newcomer_is_heard_though_its_resident_and_a_moderator_are_down => "Sam lacks Bob's message",
+    a_withdrawn_invite_holds_up_no_other_room => "a message in an unrelated room",
+}
+
 known_issues! { backlogs:
     a_send_after_a_restart_waits_for_a_plain_peers_backlog
         => "the first send waited for the backlog",
@@ -174,6 +179,7 @@ fixed! { delivery:
 
 fixed! { joins:
     a_leave_ends_a_failed_rejoin,
+    a_restricted_join_after_an_unban_moves_on_from_a_dead_resident,
     a_join_that_was_taken_is_finished_though_another_resident_refuses,
     a_join_through_a_second_resident_undoes_no_kick,
     an_invite_can_be_accepted_though_the_inviters_server_cannot_serve_the_join,

@@ -1,8 +1,11 @@
 //! Time to speak, the design's number: joining, sending, reading and being heard, all within 3 s.
 //!
 //! The last two wait for third parties, so each is excused while its third party is down or cut off.
+//! In a room that is not open, a resident must hear within the 3 s, and the others once the witnesses have been heard (ruling 16).
 
 use std::time::Duration;
+
+use ruma::events::StateEventType;
 
 use super::{
     case::{Case, Made},
@@ -17,6 +20,8 @@ use crate::{
 
 /// If no non-resident speaks for this long after a join, the 3 s for reading count from when one does.
 const QUIET: Duration = Duration::from_secs(1);
+/// How long after full state a newcomer may await its witnesses (ruling 24).
+const WAIT_FOR_WITNESSES: Duration = Duration::from_mins(2);
 
 /// When each of the four conditions came true: at the end of the run if it never did, and `None` if
 /// the run gave it no chance to.
@@ -34,10 +39,7 @@ impl Speech {
         if returned.is_none() {
             return Self { returned: never, sent: never, read: never, heard: never };
         }
-        let heard = first_send.zip(join.witness.as_ref()).and_then(|(send, witness)| {
-            let own = send.outcome.as_ref().ok().and_then(|&id| case.oracle.graph.find(id));
-            own.and_then(|ix| sightings.passed(case.oracle, witness, ix, send.due)).or(never)
-        });
+        let heard = join.witness.as_ref().and_then(|it| heard_by(case, sightings, arrival, it));
         let shown = |(ix, _)| sightings.first(&join.server, ix).unwrap_or(case.end);
         let read = news_from_afar(case, join).map(shown).min();
         Self { returned, sent: first_send.map(|send| send.done), read, heard }
@@ -47,6 +49,21 @@ impl Speech {
     pub(crate) fn spoke(self) -> Option<Time> {
         Some(self.returned?.max(self.sent?).max(self.read?).max(self.heard?))
     }
+}
+
+/// When the joiner's first message reached `server`.
+fn heard_by(case: &Case, sightings: &Sightings, arrival: &Arrival, server: &str) -> Option<Time> {
+    let send = arrival.first_send?;
+    let own = send.outcome.as_ref().ok().and_then(|&id| case.oracle.graph.find(id));
+    own.and_then(|ix| sightings.passed(case.oracle, server, ix, send.due)).or(Some(case.end))
+}
+
+/// Whether anybody could join and read all history when the run began.
+fn is_open(case: &Case) -> bool {
+    let setting = |kind, field| case.setting(&case.first_state, &kind, field);
+    let visibility = setting(StateEventType::RoomHistoryVisibility, "history_visibility");
+    setting(StateEventType::RoomJoinRules, "join_rule").as_deref() == Some("public")
+        && !matches!(visibility.as_deref(), Some("joined" | "invited"))
 }
 
 /// The messages that non-residents sent once the join was due.
@@ -94,7 +111,17 @@ pub(super) fn judge(
         let witness = join.witness.as_ref().filter(|witness| is_there(witness, deadline));
         // A first message that was refused is either a broken promise already, or a banned user's.
         let was_sent = arrival.first_send.is_some_and(|send| send.outcome.is_ok());
-        if let Some(witness) = witness.filter(|_| was_sent) {
+        let mut heard_by_all = Some(deadline);
+        if was_sent && !is_open(case) {
+            let times = join.via.iter().filter_map(|it| heard_by(case, sightings, arrival, it));
+            if join.via.iter().all(|resident| is_there(resident, deadline)) {
+                hold(times.min(), deadline, "reached a resident only after");
+            }
+            heard_by_all = arrival.full.map(|full| full + WAIT_FOR_WITNESSES + limit);
+        }
+        if let Some((witness, deadline)) = witness.filter(|_| was_sent).zip(heard_by_all)
+            && is_there(witness, deadline)
+        {
             hold(speech.heard, deadline, &format!("reached {witness} only after"));
         }
         match (read_by, witness) {

@@ -4,7 +4,10 @@ use crate::story::*;
 
 /// Ada's first message reaches `crowd`, which was drawn to hear it, 3.1 s after her join was due.
 fn heard_late() -> Story {
-    let mut story = Story::honest();
+    heard_late_in(Story::honest())
+}
+
+fn heard_late_in(mut story: Story) -> Story {
     story.joins[0].witness = Some("crowd".into());
     let hello = story.id("hello");
     story.deliveries.iter_mut().filter(|it| it.events == [hello]).for_each(|it| it.at = ms(5100));
@@ -23,6 +26,14 @@ fn read_late() -> Story {
 #[test]
 fn a_first_message_that_is_heard_late_is_caught() {
     heard_late().assert_breaks(Promise::Join, "reached crowd only after 3.10s");
+}
+
+#[test]
+fn in_a_room_that_is_not_open_only_a_resident_must_hear_at_once() {
+    let mut story = heard_late_in(Story::with_history(Some("joined")));
+    story.assert_kept();
+    (story.joins[0].via, story.joins[0].witness) = (vec!["crowd".into()], Some("far".into()));
+    story.assert_breaks(Promise::Join, "reached a resident only after 3.10s");
 }
 
 #[test]

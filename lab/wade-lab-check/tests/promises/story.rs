@@ -56,7 +56,16 @@ pub(crate) struct Story {
 
 impl Story {
     pub(crate) fn honest() -> Self {
+        Self::with_history(None)
+    }
+
+    /// The same in a room that has this history visibility.
+    pub(crate) fn with_history(visibility: Option<&str>) -> Self {
         let (mut events, mut room) = Events::found(RoomVersionId::V12);
+        if let Some(visibility) = visibility {
+            let content = serde_json::json!({ "history_visibility": visibility });
+            events.state(&mut room, "@alice:hub", ("m.room.history_visibility", ""), content);
+        }
         let crowd = (0..40).map(|number| format!("@user{number}:crowd"));
         for user in crowd.chain(["@bob:far", "@carol:crowd", "@mallory:crowd"].map(String::from)) {
             events.member(&mut room, &user, &user, "join");

@@ -33,6 +33,14 @@ const ATTEMPTS: u32 = 13;
 /// The power levels and the join rule.
 const SETTINGS_CITED: usize = 2;
 
+/// Where earlier joins were sent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Through {
+    AnyResident,
+    /// Each names an authoriser of its own for a restricted join, and cites that user's member event.
+    OtherResidents,
+}
+
 impl Remote {
     pub(crate) async fn resume_joins(&self) -> wade_store::Result<()> {
         for (join, began) in self.store.read(Store::begun_joins).await? {
@@ -154,6 +162,7 @@ impl Remote {
         &self,
         join: &Signed,
         earlier: &[SentJoin],
+        through: Through,
     ) -> Result<bool> {
         if earlier.is_empty() {
             return Ok(false);
@@ -165,7 +174,9 @@ impl Remote {
         let recorded = self.record(event.room_id(), event.sender()).await?;
         let is_known = recorded.and_then(|it| it.event_id).is_some_and(|id| cited.contains(&id))
             || earlier.iter().any(|sent| {
-                cited.contains(&sent.id) || cited.iter().all(|id| sent.auth_events.contains(id))
+                let new = cited.iter().filter(|id| !sent.auth_events.contains(id)).count();
+                cited.contains(&sent.id)
+                    || new <= usize::from(cites_authoriser && through == Through::OtherResidents)
             });
         Ok(cited.len() > others && !is_known)
     }
