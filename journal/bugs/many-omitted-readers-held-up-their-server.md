@@ -9,3 +9,5 @@
 **The fix.** The count is gone. Such receipts are charged to the room's share of the disk, like the joins with which a member could fill it as well.
 
 **The test.** `a_server_with_very_many_omitted_readers_is_still_heard`, `a_server_whose_invented_readers_fill_the_disk_is_refused_until_the_state_is_full`.
+
+**The cost.** All servers in the room have that share together, so one can have another's receipts refused: `a_server_whose_invented_readers_fill_the_disk_takes_nothing_from_another` is expected to fail.

@@ -23,6 +23,7 @@ pub(super) fn partial_room() -> (Model, Server) {
     partial_room_through("hub")
 }
 
+/// Such a room gives messages to its resident alone, so only the resident meets the other reasons to withhold one.
 pub(super) fn partial_room_through(resident: &str) -> (Model, Server) {
     let mut model = room();
     let visibility = json!({"history_visibility": "joined"});
@@ -41,8 +42,9 @@ fn joined_through(resident: &str, mut model: Model) -> (Model, Server) {
     let mut state = model[&join].before.clone();
     state.retain(|(kind, key), _| kind.to_string() != "m.room.member" || key == ADA);
     let state = server.make_state(&model, &state);
+    let hub = (resident != "hub").then(|| owned_server_name!("hub"));
     let members = Members::Omitted {
-        servers_in_room: vec![owned_server_name!("hub"), owned_server_name!("rogue")],
+        servers_in_room: hub.into_iter().chain([owned_server_name!("rogue")]).collect(),
         unverified: [].into(),
         has_only_settings: false,
     };
@@ -248,7 +250,7 @@ fn no_page_of_history_passes_over_a_message_that_only_full_state_can_decide_on()
         Some(""),
         json!({"history_visibility": "joined"}),
     ));
-    let (mut model, mut server) = joined_partially(model);
+    let (mut model, mut server) = joined_through("rogue", model);
     let (start, said) = (model.order.len(), model.add(message(FOUNDER, "For an omitted member")));
     follow(&mut server, &model, start);
     let must_ask_again = |server: &Server| {
@@ -383,7 +385,7 @@ fn a_server_that_only_a_link_names_is_no_witness_under_partial_state() {
 
 #[test]
 fn under_partial_state_a_member_is_given_all_of_an_event_or_nothing() {
-    let (mut model, mut server) = partial_room();
+    let (mut model, mut server) = partial_room_through("rogue");
     let [said, set] = [message(FOUNDER, "For all members"), topic(FOUNDER, "Knitting")]
         .map(|draft| model.add(draft));
     server.push(&model, &said);

@@ -365,22 +365,25 @@ fn a_waiting_acl_closes_the_messages_behind_it_to_the_server_that_it_denies() {
 
 #[test]
 fn a_server_that_comes_back_is_given_only_what_we_say_from_then_on() {
-    let (mut model, mut server) = partial_room();
-    let enters = |model: &mut Model, server: &mut Server| {
-        let join = model.add(member(BOB, BOB, "join"));
-        server.push(model, &join);
-        server.run();
-    };
-    enters(&mut model, &mut server);
-    let leave = model.add(member(BOB, BOB, "leave"));
-    server.push(&model, &leave);
-    let secret = ada_says(&mut model, &mut server);
+    for resident in ["hub", "far"] {
+        let (mut model, mut server) = partial_room_through(resident);
+        let enters = |model: &mut Model, server: &mut Server| {
+            let join = model.add(member(BOB, BOB, "join"));
+            server.push(model, &join);
+            server.run();
+        };
+        enters(&mut model, &mut server);
+        let leave = model.add(member(BOB, BOB, "leave"));
+        server.push(&model, &leave);
+        let secret = ada_says(&mut model, &mut server);
 
-    enters(&mut model, &mut server);
-    server.restart();
+        enters(&mut model, &mut server);
+        server.restart();
 
-    assert!(server.serves("hub", &secret) && !server.serves("far", &secret));
-    assert_eq!(is_sent(&server, "far", &secret), [false; 2]);
+        assert!(resident != "hub" || server.serves("hub", &secret));
+        assert!(!server.serves("far", &secret), "{resident}");
+        assert_eq!(is_sent(&server, "far", &secret), [false; 2], "{resident}");
+    }
 }
 
 /// Only the list says that Bob's server is in the room.

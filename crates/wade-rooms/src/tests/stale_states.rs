@@ -237,6 +237,21 @@ fn a_word_that_adds_nothing_to_a_known_parent_has_the_outcome_of_a_true_fork_fro
 }
 
 #[test]
+#[should_panic(expected = "known issue: a true fork behind a lost parent is set aside")]
+fn a_word_that_adds_nothing_has_the_outcome_of_a_true_fork_though_nobody_builds_on_it() {
+    for version in RECENT_VERSIONS {
+        let mut scene = Scene::new(version);
+
+        hears_of_a_branch_that_has_lost(&mut scene, message(MALLORY, "Withheld"));
+
+        assert!(
+            scene.state() == scene.model.current(),
+            "known issue: a true fork behind a lost parent is set aside: {version:?}"
+        );
+    }
+}
+
+#[test]
 fn a_true_fork_behind_a_gap_undoes_the_ban_as_it_does_everywhere() {
     for version in RECENT_VERSIONS {
         let mut scene = Scene::with_a_stale_state(version, Fork::True);
@@ -245,6 +260,21 @@ fn a_true_fork_behind_a_gap_undoes_the_ban_as_it_does_everywhere() {
         scene.hears_a_stranger();
 
         assert!(scene.state() == scene.model.current(), "{version:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a true fork behind a lost parent is set aside")]
+fn a_true_fork_behind_a_gap_undoes_the_ban_though_nobody_builds_on_it() {
+    for version in RECENT_VERSIONS {
+        let mut scene = Scene::with_a_stale_state(version, Fork::True);
+
+        scene.hears_a_stranger();
+
+        assert!(
+            scene.state() == scene.model.current(),
+            "known issue: a true fork behind a lost parent is set aside: {version:?}"
+        );
     }
 }
 
@@ -300,7 +330,6 @@ fn a_stale_state_undoes_no_ban_though_its_teller_builds_on_it() {
 fn a_true_fork_with_a_stale_state_counts_once_its_parent_comes_or_a_witness_tells_that_state() {
     for has_parent in [true, false] {
         let mut scene = Scene::with_a_stale_state(RoomVersion::V11, Fork::True);
-        assert!(scene.state() != scene.model.current());
 
         let Scene { server, model } = &mut scene;
         let [.., withheld, bait, _] = &model.order[..] else { unreachable!() };
@@ -324,7 +353,9 @@ fn a_member_does_not_bring_back_a_ban_that_had_lost_before_the_gap() {
         let Scene { server, model } = &mut scene;
         [&demotion, &bait].iter().for_each(|id| server.push(model, id));
         assert!(server.is_told_state(model, &bait, &stale, "rogue"));
+        scene.hears_her_go_on();
 
+        let Scene { server, model } = &mut scene;
         let lie = |id: &_| if id == bait { &model[&ban].after } else { &model[id].before }.clone();
         server.compare(model, Trust::Stranger, lie);
 
@@ -386,13 +417,14 @@ fn a_lying_witness_takes_out_no_setting_whose_sender_has_left_or_is_kicked_after
 
 #[test]
 fn a_witnesses_word_replaces_a_stale_state_and_brings_back_the_ban_that_it_undid() {
-    for version in RECENT_VERSIONS {
+    for (version, goes_on) in RECENT_VERSIONS.into_iter().flat_map(|v| [(v, true), (v, false)]) {
         for fork in [Fork::True, Fork::Feigned, Fork::FeignedAndBackdated] {
             let mut scene = Scene::with_a_stale_state(version, fork);
+            goes_on.then(|| scene.hears_her_go_on());
 
             scene.server.ask_a_witness(&scene.model);
 
-            assert!(scene.state() == scene.model.current(), "{version:?}, {fork:?}");
+            assert!(scene.state() == scene.model.current(), "{version:?}, {fork:?}, {goes_on}");
         }
     }
 }

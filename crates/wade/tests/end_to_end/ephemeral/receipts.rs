@@ -26,11 +26,18 @@ impl Partial {
     }
 
     async fn in_world(world: World) -> Self {
+        Self::with_other_peers(world, &[]).await
+    }
+
+    async fn with_other_peers(world: World, others: &[&Puppet]) -> Self {
         let (home, (hub, gate), peer) =
             tokio::join!(world.wade(), world.gated_wade(), Puppet::new(&world));
         let (ada, room) =
             (home.user("ada").await, hub.user("bob").await.create_public_room().await);
         peer.join(&room, hub.name()).await;
+        for other in others {
+            other.join(&room, hub.name()).await;
+        }
         gate.hold("/state_ids/");
         ada.join(&room, hub.name()).await;
         let said = ada.say(&room, "Hello").await;
@@ -39,9 +46,20 @@ impl Partial {
 
     /// The content of an EDU in which these users of the peer have read Ada's message.
     fn read_by(&self, names: impl IntoIterator<Item = String>) -> Value {
+        self.read_on(&self.peer, names)
+    }
+
+    fn read_on(&self, peer: &Puppet, names: impl IntoIterator<Item = String>) -> Value {
         let receipt = json!({ "event_ids": [self.said], "data": { "ts": 1 } });
-        let entry = |name| (format!("@{name}:{}", self.peer.name()), receipt.clone());
+        let entry = |name| (format!("@{name}:{}", peer.name()), receipt.clone());
         json!({ &self.room: { "m.read": Value::from_iter(names.into_iter().map(entry)) } })
+    }
+
+    async fn fill_the_disk_with_invented_readers(&mut self) {
+        let readers = self.read_by((0..20_000).map(|number| number.to_string()));
+        send_edu(&self.peer, &self.home, "m.receipt", readers).await;
+        self.home.set("storage.space_mib", 1).crash_and_restart().await;
+        self.home.logs("a room is filling the disk").await;
     }
 }
 
@@ -283,10 +301,7 @@ async fn invented_users_receipts_leave_the_disk_however_many_they_are() {
 #[tokio::test]
 async fn a_server_whose_invented_readers_fill_the_disk_is_refused_until_the_state_is_full() {
     let mut scene = Partial::new().await;
-    let readers = scene.read_by((0..20_000).map(|number| number.to_string()));
-    send_edu(&scene.peer, &scene.home, "m.receipt", readers).await;
-    scene.home.set("storage.space_mib", 1).crash_and_restart().await;
-    scene.home.logs("a room is filling the disk").await;
+    scene.fill_the_disk_with_invented_readers().await;
     let read = scene.read_by(["last".into()]);
     let send = async || offer_edu(&scene.peer, &scene.home, "m.receipt", &read).await.status;
 
@@ -295,6 +310,23 @@ async fn a_server_whose_invented_readers_fill_the_disk_is_refused_until_the_stat
     scene.gate.release();
     scene.ada.state(&scene.room).await;
     assert_eq!(send().await, 200);
+}
+
+/// The user who joined would not do as a reader: only receipts of users unknown to the state are charged.
+#[tokio::test]
+#[should_panic(expected = "known issue: one server's invented readers have another refused")]
+async fn a_server_whose_invented_readers_fill_the_disk_takes_nothing_from_another() {
+    let world = World::new();
+    let honest = Puppet::new(&world).await;
+    let mut scene = Partial::with_other_peers(world, &[&honest]).await;
+    send_edu(&honest, &scene.home, "m.receipt", scene.read_on(&honest, ["first".into()])).await;
+    scene.fill_the_disk_with_invented_readers().await;
+
+    let read = scene.read_on(&honest, ["second".into()]);
+    let status = offer_edu(&honest, &scene.home, "m.receipt", &read).await.status;
+
+    assert!(status != 429, "known issue: one server's invented readers have another refused");
+    assert_eq!(status, 200);
 }
 
 /// A partial state cannot tell these readers from true ones, of which a large server may have as many.
