@@ -1,0 +1,108 @@
+//! A ban or a leave that the resident has hidden or omitted.
+
+use ruma::{MilliSecondsSinceUnixEpoch, server_name};
+use serde_json::json;
+
+use super::{ada_says, is_given, is_sent, joined_partially};
+use crate::{
+    Display,
+    tests::{
+        history_states::visibility,
+        latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
+        model::{FOUNDER, member, message, topic},
+    },
+};
+
+/// The resident lives, so the room can be joined though we refuse.
+#[test]
+#[should_panic(expected = "known issue: without a witness a hidden ban keeps nobody out")]
+fn a_user_whose_ban_the_resident_hid_is_not_let_in_though_no_witness_answers() {
+    const EVE: &str = "@eve:far";
+    let mut model = room();
+    let ban = model.add(member(FOUNDER, EVE, "ban"));
+    let said = model.add(message(FOUNDER, "She is not welcome"));
+    let mut server = ada_joins(&mut model);
+    server.fetch_all(&model);
+    let mut lie = model[&said].before.clone();
+    lie.retain(|_, id| *id != ban);
+    server.supply_state_as(&model, &said, &lie);
+    server.engine.stop_awaiting_witnesses();
+
+    let join = server.engine.build(&member(EVE, EVE, "join"), MilliSecondsSinceUnixEpoch::now());
+
+    assert!(join.is_err(), "known issue: without a witness a hidden ban keeps nobody out");
+}
+
+/// The room is not open, and the witnesses have yet to be heard.
+#[test]
+fn a_server_whose_leave_the_resident_hid_is_not_given_our_own_users_messages() {
+    let mut model = room();
+    model.add(visibility("joined"));
+    let stale = model.current();
+    model.add(member(MALLORY, MALLORY, "leave"));
+    let parent = model.add(message(FOUNDER, "She has gone"));
+    let mut server = ada_joins(&mut model);
+    server.fetch_all(&model);
+    server.supply_state_as(&model, &parent, &stale);
+    assert!(server.engine.status().awaits_witnesses);
+
+    let said = ada_says(&mut model, &mut server);
+
+    assert!(!is_given(&server, "rogue", &said) && server.serves("hub", &said));
+    assert_eq!(is_sent(&server, "rogue", &said), [false; 2]);
+}
+
+#[test]
+fn a_server_whose_leave_the_resident_hid_is_given_no_other_servers_message_until_a_witness_is_heard()
+ {
+    let mut model = room();
+    model.add(visibility("joined"));
+    let stale = model.current();
+    model.add(member(MALLORY, MALLORY, "leave"));
+    let parent = model.add(message(FOUNDER, "She has gone"));
+    let mut server = ada_joins(&mut model);
+    server.fetch_all(&model);
+    server.supply_state_as(&model, &parent, &stale);
+    let secret = model.add(message(FOUNDER, "A secret"));
+
+    server.push(&model, &secret);
+
+    assert!(server.engine.status().awaits_witnesses);
+    assert!(!is_given(&server, "rogue", &secret) && !is_given(&server, "rogue", &parent));
+    assert_eq!(is_sent(&server, "rogue", &secret), [false; 2]);
+}
+
+/// Partial state omits the ban, so the join looks just like a new user's. Synapse takes it too.
+#[test]
+fn in_a_public_room_a_banned_users_join_counts_until_our_state_is_full() {
+    let (eve, far, mut model) = ("@eve:far", server_name!("far"), room());
+    let first = model.add(member(eve, eve, "join"));
+    model.add(member(FOUNDER, eve, "ban"));
+    chatter(&mut model);
+    let (mut model, mut server) = joined_partially(model);
+    let start = model.order.len();
+    let again = model.add_after(member(eve, eve, "join"), &model.heads(), &[first]);
+
+    follow(&mut server, &model, start);
+    assert!(server.shown(Display::Live).contains(&again) && server.view().is_open_to(far).unwrap());
+    server.resync(&model);
+
+    assert!(
+        !server.shown(Display::Quiet).contains(&again) && !server.view().is_open_to(far).unwrap()
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a newcomer's topic goes to all who are listed")]
+fn a_closed_rooms_new_topic_is_not_given_to_a_server_on_the_residents_word_alone() {
+    let mut model = room();
+    model.add(model.levels(FOUNDER, json!({ADA: 50})));
+    model.add(visibility("joined"));
+    model.add(member(MALLORY, MALLORY, "leave"));
+    let (mut model, mut server) = joined_partially(model);
+
+    let secret = server.send(&mut model, topic(ADA, "A secret")).unwrap();
+
+    let is_served = server.serves("rogue", &secret);
+    assert!(!is_served, "known issue: a newcomer's topic goes to all who are listed");
+}
