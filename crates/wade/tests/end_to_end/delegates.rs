@@ -26,8 +26,21 @@ struct Scene {
     crowd: Vec<Puppet>,
 }
 
+/// A puppet shows no heads, so after half a minute repair pushes it each server's own. A test that
+/// counts pushes cannot tell those from delivery's.
+#[derive(Clone, Copy, PartialEq)]
+enum Repair {
+    On,
+    Off,
+}
+
 pub(crate) async fn wade_in_large_rooms(world: &World) -> Member {
+    wade_with(world, Repair::On).await
+}
+
+async fn wade_with(world: &World, repair: Repair) -> Member {
     let (mut server, gate) = world.behind_a_gate(Speaks::Wade);
+    server.set("federation.repair", repair == Repair::On);
     server.set("federation.relay_above", 0).set("federation.catch_up_wait_ms", 0);
     server.set("federation.push_to_all_up_to", 0);
     Member::of(server.started().await, gate).await
@@ -56,18 +69,21 @@ fn saying(text: &str) -> impl Fn(&Value) -> bool {
 }
 
 impl Scene {
-    /// The delegate has a moderator, and so is a witness.
     async fn new() -> Self {
-        let scene = Self::with_a_mere_member().await;
+        Self::with(Repair::On).await
+    }
+
+    /// The delegate has a moderator, and so is a witness.
+    async fn with(repair: Repair) -> Self {
+        let scene = Self::with_a_mere_member(repair).await;
         promote(&scene.hub.user, &scene.room, &scene.delegate.user.id).await;
         converge(&scene.delegate.user, &scene.hub.user, &scene.room).await;
         scene
     }
 
-    async fn with_a_mere_member() -> Self {
+    async fn with_a_mere_member(repair: Repair) -> Self {
         let world = World::new();
-        let (hub, delegate) =
-            tokio::join!(wade_in_large_rooms(&world), wade_in_large_rooms(&world));
+        let (hub, delegate) = tokio::join!(wade_with(&world, repair), wade_with(&world, repair));
         let options = json!({ "preset": "public_chat", "room_version": "12" });
         let room = hub.user.create_room(options).await;
         delegate.user.join(&room, hub.name()).await;
@@ -81,7 +97,7 @@ impl Scene {
     }
 
     async fn all_hear(&self, text: &str) {
-        join_all(self.crowd.iter().map(|puppet| puppet.is_pushed(saying(text)))).await;
+        join_all(self.crowd.iter().map(|puppet| puppet.hears(saying(text)))).await;
     }
 
     /// Says a few things, after which the room is silent, and waits until all have had each.
@@ -127,7 +143,7 @@ impl Scene {
 
 #[tokio::test]
 async fn each_plain_peer_is_pushed_each_event_once_in_order_and_some_by_the_delegate() {
-    let scene = Scene::new().await;
+    let scene = Scene::with(Repair::Off).await;
     scene.nothing_is_lost().await;
 
     let mut pushers = Vec::new();
@@ -144,7 +160,7 @@ async fn each_plain_peer_is_pushed_each_event_once_in_order_and_some_by_the_dele
 /// It could take the content out, and a plain peer keeps the first copy. Or it could sit on the event.
 #[tokio::test]
 async fn a_member_that_is_no_witness_is_given_nothing_to_carry() {
-    let scene = Scene::with_a_mere_member().await;
+    let scene = Scene::with_a_mere_member(Repair::On).await;
     scene.nothing_is_lost().await;
 
     assert!(scene.delegate.gate.requests().iter().all(|line| !line.contains(DELEGATIONS)));
@@ -152,7 +168,7 @@ async fn a_member_that_is_no_witness_is_given_nothing_to_carry() {
 
 #[tokio::test]
 async fn a_member_helps_with_a_clump_of_joins_to_many_peers_and_carries_nothing_else() {
-    let mut scene = Scene::with_a_mere_member().await;
+    let mut scene = Scene::with_a_mere_member(Repair::Off).await;
     for is_last in (0..9).map(|round| round == 8) {
         let clump = join_all((0..10).map(|_| Puppet::new(&scene.world))).await;
         if is_last {
@@ -231,7 +247,7 @@ async fn an_origin_that_crashes_while_a_delegate_has_its_event_still_answers_for
 
 #[tokio::test]
 async fn a_newcomer_is_heard_after_its_join_by_peers_to_which_it_pushes_nothing() {
-    let scene = Scene::new().await;
+    let scene = Scene::with(Repair::Off).await;
     let newcomer = wade_in_large_rooms(&scene.world).await;
     scene.crowd.iter().for_each(|puppet| puppet.shut_out(newcomer.name()));
     [&scene.hub, &scene.delegate].into_iter().for_each(|member| member.gate.hold("/state"));
@@ -265,7 +281,7 @@ async fn a_newcomer_whose_resident_is_plain_is_heard_through_a_wade_witness() {
 
 #[tokio::test]
 async fn a_newcomer_that_can_reach_everybody_itself_does_not_rely_on_its_resident_to_be_heard() {
-    let scene = Scene::new().await;
+    let scene = Scene::with(Repair::Off).await;
     let mut newcomer = Server::new(&scene.world);
     newcomer.set("federation.relay_above", 0).start().await;
     let bob = newcomer.user("bob").await;
@@ -288,7 +304,7 @@ async fn a_newcomer_whose_resident_has_died_is_heard_through_its_other_one() {
     let via = format!("{}&via={}", scene.hub.name(), scene.delegate.name());
     newcomer.user.join(&scene.room, &via).await;
     let is_join = |event: &Value| event["sender"] == newcomer.user.id;
-    join_all(scene.crowd.iter().map(|puppet| puppet.is_pushed(is_join))).await;
+    join_all(scene.crowd.iter().map(|puppet| puppet.hears(is_join))).await;
     scene.hub.server.kill();
 
     newcomer.user.say(&scene.room, "Hello").await;
@@ -298,7 +314,7 @@ async fn a_newcomer_whose_resident_has_died_is_heard_through_its_other_one() {
 
 #[tokio::test]
 async fn a_delegate_serves_only_members_and_pushes_only_to_those_that_are_entitled() {
-    let scene = Scene::new().await;
+    let scene = Scene::with(Repair::Off).await;
     let (asker, outsider) = (Puppet::new(&scene.world).await, Puppet::new(&scene.world).await);
     let [member, kicked, ..] = &scene.crowd[..] else { unreachable!() };
     let event = json!(scene.unsent(&asker, "Hello").await.json());
@@ -343,13 +359,13 @@ async fn a_server_is_not_turned_away_for_an_event_that_its_delegate_is_slow_to_p
 /// A plain peer keeps the first copy, and an ACL without its content shuts everybody out.
 #[tokio::test]
 async fn no_delegate_gets_the_chance_to_strip_a_setting_of_the_room() {
-    let scene = Scene::new().await;
+    let scene = Scene::with(Repair::Off).await;
     let acl = json!({ "allow": ["*"] });
     scene.hub.user.set_state(&scene.room, "m.room.server_acl", acl).await;
 
     let is_it = |event: &Value| event["type"] == "m.room.server_acl";
     for puppet in &scene.crowd {
-        puppet.is_pushed(is_it).await;
+        puppet.hears(is_it).await;
         assert_eq!(puppet.pushers_of(is_it), [scene.hub.name()]);
     }
 }
@@ -357,7 +373,7 @@ async fn no_delegate_gets_the_chance_to_strip_a_setting_of_the_room() {
 /// One short request has a coordinator reach the whole room, and Synapse keeps the first copy it gets.
 #[tokio::test]
 async fn a_member_has_nothing_broadcast_twice_and_anothers_event_neither_broadcast_nor_redacted() {
-    let scene = Scene::new().await;
+    let scene = Scene::with(Repair::Off).await;
     let [asker, author, peer, ..] = &scene.crowd[..] else { unreachable!() };
     let broadcast = async |event: &Value| {
         entrust(asker, &scene.hub, event, Task::ShareOutAllBut(Vec::new())).await.status
@@ -374,7 +390,7 @@ async fn a_member_has_nothing_broadcast_twice_and_anothers_event_neither_broadca
     }
 
     for puppet in &scene.crowd[1..] {
-        puppet.is_pushed(saying("Last")).await;
+        puppet.hears(saying("Last")).await;
         assert_eq!(puppet.pushers_of(saying("Once")).len(), 1);
         assert!(puppet.pushers_of(|event| *event == redacted).is_empty());
     }

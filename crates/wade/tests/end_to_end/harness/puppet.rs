@@ -286,11 +286,18 @@ impl Puppet {
             .unwrap();
     }
 
-    /// Waits for an event that is `wanted`, and returns all that were pushed so far.
-    pub(crate) async fn is_pushed(&self, wanted: impl Fn(&Value) -> bool) -> Vec<Value> {
+    /// Waits for an event that is `wanted`. Use this for a crowd: gates and puppets share the test's
+    /// thread, and answer nobody while [`Self::is_pushed`] copies every inbox.
+    pub(crate) async fn hears(&self, wanted: impl Fn(&Value) -> bool) {
         let mut inbox = self.inbox.subscribe();
         let arrival = inbox.wait_for(|inbox| inbox.events.iter().any(&wanted));
-        in_time("an event is pushed", arrival).await.unwrap().events.clone()
+        in_time("an event is pushed", arrival).await.unwrap();
+    }
+
+    /// Waits for an event that is `wanted`, and returns all that were pushed so far.
+    pub(crate) async fn is_pushed(&self, wanted: impl Fn(&Value) -> bool) -> Vec<Value> {
+        self.hears(wanted).await;
+        self.pushed()
     }
 
     /// Waits for an EDU that has `text` in it, and returns all that were sent so far.
