@@ -94,6 +94,36 @@ fn a_server_that_joins_later_is_not_given_what_we_said_under_partial_state() {
 }
 
 #[test]
+fn a_server_that_joins_a_private_room_under_partial_state_is_owed_what_we_said_while_it_was_in() {
+    let mut model = room();
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    let joined = json!({"history_visibility": "joined"});
+    model.add(draft(FOUNDER, "m.room.history_visibility", Some(""), joined));
+    model.add(member(FOUNDER, ADA, "invite"));
+    let (mut model, mut server) = joined_partially(model);
+    let mut said = Vec::new();
+    for membership in ["invite", "join", "leave", "invite", "join"] {
+        let start = model.order.len();
+        model.add(member(if membership == "join" { LATE } else { FOUNDER }, LATE, membership));
+        follow(&mut server, &model, start);
+        let place = server.engine.status().outbox_end;
+        let id = server.send(&mut model, message(ADA, "A secret")).unwrap();
+        said.push((id, place..server.engine.status().outbox_end, membership == "join"));
+    }
+    assert!(server.engine.status().destinations.ever_entitled().all(|it| it != "later"));
+    server.restart();
+
+    server.resync(&model);
+    server.restart();
+
+    let destinations = server.engine.status().destinations.clone();
+    for (id, place, was_in) in said {
+        let is_owed = destinations.owed(server_name!("later"), place.clone()).is_some();
+        assert_eq!([is_owed, server.serves("later", &id)], [was_in; 2], "{place:?}");
+    }
+}
+
+#[test]
 fn a_member_of_a_closed_room_gets_the_ancestors_of_our_message_however_far_back_and_nothing_beside()
 {
     let mut model = room();

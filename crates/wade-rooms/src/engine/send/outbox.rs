@@ -198,7 +198,7 @@ impl Engine {
     }
 
     /// At the end of a resync: the servers that the resident did not list are owed everything
-    /// that our users have sent since the join.
+    /// that our users have sent since the join, or since their own if history is not shared.
     pub(crate) fn complete_destinations(&mut self, at_join: State) -> Result<()> {
         let (now, then) = (self.servers_in(self.current.state())?, self.servers_in(at_join)?);
         let is_shared = self.history_is_shared()?;
@@ -208,7 +208,39 @@ impl Engine {
                 self.removals.begin(gone, self.log.end());
             }
         }
-        self.replace_destinations(now, |server| is_shared || then.contains(server));
+        let was_here = |server: &ServerName| is_shared || then.contains(server);
+        let others = now.iter().filter(|&server| *server != self.identity.server_name);
+        let latecomers =
+            others.filter(|it| !was_here(it) && !self.outbox.destinations.contains(it));
+        self.add_latecomers(&Vec::from_iter(latecomers))?;
+        self.replace_destinations(now, was_here);
+        Ok(())
+    }
+
+    /// Adds `servers` whose joins did not count when they came. Each is also owed what has been queued
+    /// since, as far as it was in the room just before each event.
+    fn add_latecomers(&mut self, servers: &[&OwnedServerName]) -> Result<()> {
+        if servers.is_empty() {
+            return Ok(());
+        }
+        for at in self.outbox.floor().0..self.outbox.end().0 {
+            let (start, end) = (OutboxIndex(at), OutboxIndex(at + 1));
+            // One that is not in the store has expired, or was queued in this very turn.
+            let event = self.cache().outbox(start..end)?.pop();
+            let meta = event.map(|event| self.buffer.meta(event)).transpose()?;
+            let before = meta.and_then(|meta| meta.state_before()).unwrap_or(self.state());
+            for server in servers {
+                // Spans are granted in order, as a peer takes them.
+                let later = self.outbox.destinations.owed(server, start..self.outbox.end());
+                if later.is_none() && before.known_on(&self.buffer, server)?.joined > 0 {
+                    self.outbox.destinations.grant(server, Span { start, end: Some(end) });
+                }
+            }
+        }
+        for server in servers {
+            self.entitle(server, Span { start: self.outbox.end(), end: None });
+            self.record_entry(server);
+        }
         Ok(())
     }
 

@@ -32,3 +32,43 @@ async fn a_listed_witness_tells_the_newcomer_of_that_server() {
     let scene = an_unlisted_server_hears_the_newcomer(true).await;
     scene.newcomer.logs("a witness knows more servers").await;
 }
+
+/// The resident's list is true here, but out of date.
+#[tokio::test]
+async fn a_server_that_joins_a_private_room_during_the_resync_is_pushed_all_since_its_join() {
+    let world = World::new();
+    let ((hub, gate), (newcomer, _gate)) = tokio::join!(world.gated_wade(), world.gated_wade());
+    let (ada, bob, late) = tokio::join!(hub.user("ada"), newcomer.user("bob"), Puppet::new(&world));
+    let room = ada.create_room(json!({ "preset": "public_chat", "name": "Club" })).await;
+    let lobby = ada.create_room(json!({ "preset": "public_chat" })).await;
+    late.join(&lobby, hub.name()).await;
+    let allow = json!([{ "type": "m.room_membership", "room_id": lobby }]);
+    let rule = json!({ "join_rule": "restricted", "allow": allow });
+    ada.set_state(&room, "m.room.join_rules", rule).await;
+    let visibility = json!({ "history_visibility": "joined" });
+    ada.set_state(&room, "m.room.history_visibility", visibility).await;
+    ada.act(&room, "invite", &bob).await.ok();
+    gate.hold("/state");
+    bob.join(&room, hub.name()).await;
+    ada.sees(&room, &bob.say(&room, "Too early").await).await;
+    let join = late.send_join(&room, &late.make_join(&room, hub.name()).await.ok());
+    let id = join.event_id.to_string();
+    late.ask(hub.name(), join).await.ok();
+    bob.sees(&room, &id).await;
+    for text in ["One", "Two"] {
+        bob.say(&room, text).await;
+    }
+    assert!(!newcomer.log().contains("the room has full state"));
+
+    gate.release();
+    newcomer.logs("the room has full state").await;
+    bob.say(&room, "Three").await;
+
+    let is_bobs = |it: &Value| it["sender"] == bob.id && it["type"] == "m.room.message";
+    for text in ["One", "Two", "Three"] {
+        late.hears(|event| event["content"]["body"] == text).await;
+    }
+    for event in late.pushed().into_iter().filter(is_bobs) {
+        assert!(matches!(event["content"]["body"].as_str(), Some("One" | "Two" | "Three")));
+    }
+}
