@@ -3,11 +3,7 @@
 use std::{collections::BTreeMap, process::Command};
 
 /// Those of the usual seeds that meet an open bug on this build. Each must fail in just that way.
-const KNOWN_FAILURES: &[KnownFailure] = &[KnownFailure {
-    seed: 299,
-    words: "privacy: s1 was given the content of $J1oe49FFw4 (m.room.message by @ada:s4), where history was shared, at 69.291s, on a state that a peer had lied about",
-    issue: "A false state decides who reads",
-}];
+const KNOWN_FAILURES: &[KnownFailure] = &[];
 
 struct KnownFailure {
     seed: u64,
