@@ -12,6 +12,7 @@ That showed two races. Delivery kept an event's state for a second, and so could
 
 **The cost.** None in an open room, and a send returns as soon as before. Elsewhere the resident hears at once. Plain members hear only after full state and one list from each plain witness, which in a huge room takes a minute or more.
 If a witness is dead and the history is over 2,000 events long, they wait for two minutes. None of this was measured.
+Wade members can wait too, if the resident is plain. The plot of seed 68 misses the 10 s of a return in 3 of 20 schedules, against none before.
 
 **What is left.** Changes of state still go to every listed server, and the two minutes still end the wait.
 

@@ -624,6 +624,39 @@ fn a_server_whose_leave_the_resident_hid_is_not_given_our_own_users_messages() {
     assert_eq!(is_sent(&server, "rogue", &said), [false; 2]);
 }
 
+/// The room is open, so our user's messages do not wait for the witnesses.
+#[test]
+#[should_panic(expected = "known issue: an open room gives on its resident's word")]
+fn a_server_whose_ban_the_resident_hid_is_not_sent_our_own_users_messages_in_an_open_room() {
+    let mut model = room();
+    let stale = model.current();
+    model.add(member(FOUNDER, MALLORY, "ban"));
+    let parent = model.add(message(FOUNDER, "She is banned"));
+    let mut server = ada_joins(&mut model);
+    server.fetch_all(&model);
+    server.supply_state_as(&model, &parent, &stale);
+    assert!(server.engine.status().awaits_witnesses && server.view().is_open().unwrap());
+
+    let said = ada_says(&mut model, &mut server);
+
+    let sent = is_sent(&server, "rogue", &said);
+    assert_eq!(sent, [false; 2], "known issue: an open room gives on its resident's word");
+}
+
+/// Synapse tells no state to a server that has left, so ours stays partial. The resident may be dead.
+#[test]
+#[should_panic(expected = "known issue: only the resident hears one who leaves at once")]
+fn a_member_of_a_closed_room_is_given_what_our_user_said_before_leaving_under_partial_state() {
+    let (mut model, mut server) = partial_room();
+    let said = ada_says(&mut model, &mut server);
+
+    server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+
+    assert!(server.serves("hub", &said));
+    let is_served = server.serves("rogue", &said);
+    assert!(is_served, "known issue: only the resident hears one who leaves at once");
+}
+
 #[test]
 fn a_server_whose_leave_the_resident_hid_is_given_no_other_servers_message_until_a_witness_is_heard()
  {
