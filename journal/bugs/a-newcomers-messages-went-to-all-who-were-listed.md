@@ -1,23 +1,22 @@
-# A newcomer's messages went to every server that was listed
+# A newcomer's messages go to every server that is listed
 
 **Found by** the simulator (seed 4006523), and a model reviewing the stated limits.
 
-**How it showed.** In a room that is not open, our users' messages went to a server whose only join had lost, or whose leave the resident had hidden.
+**How it shows.** In a room that is not open, our users' messages go to a server whose only join has lost, or whose leave the resident has hidden.
 
-**The cause.** They went by the state that we signed them on, which until the witnesses are heard is one peer's word.
+**The cause.** They go by the state that we signed them on, which until the witnesses are heard is one peer's word.
 
-**The fix.** Until then such a room gives messages only to the resident. To give them to every witness is not enough, since the one whose leave is hidden may have a moderator.
-The witnesses are asked at once when our user speaks, and afterwards the outbox is gone through again for every member.
-That showed two races. Delivery kept an event's state for a second, and so could judge by one that a witness had just corrected. And a transaction that was under way undid the going back.
+**Tried, in 4c4bf539.** Until then such a room gave messages only to the resident. To give them to every witness is not enough, since the one whose leave is hidden may have a moderator.
+The witnesses were asked at once when our user spoke, and afterwards the outbox was gone through again for every member.
 
-**The cost.** None in an open room, and a send returns as soon as before. Elsewhere the resident hears at once. Plain members hear only after full state and one list from each plain witness, which in a huge room takes a minute or more.
-If a witness is dead and the history is over 2,000 events long, they wait for two minutes.
-In `wild-short`, whose room is by invitation and has a dead witness, three newcomers were heard by a third server after 12 to 15 s. A model testing the fix measured about 1 s in small rooms.
-With a long history and a dead moderator it measured 30 s for a Synapse, and 120 s for anybody once the resident was dead too.
+**Why it was undone.** It could lose messages, which is worse than this leak.
 
-That broke the lab's 3 s. A leak is worse than a wait, so the fix stays and **the check is looser**: in such a room it holds a resident to the 3 s, and the drawn server to the end of the wait for witnesses.
-The story `a_newcomer_is_heard_though_its_resident_and_a_moderator_are_down` is expected to fail.
+- If our user spoke and left under partial state, [only the resident was ever given the message](only-the-resident-hears-one-who-leaves-at-once.md).
+- In `wild-short`, whose room is by invitation and has a dead witness, three newcomers were heard by a third server after 12 to 15 s, against the promised 3.
+- A model testing the fix measured about 1 s in small rooms. With a long history and a dead moderator it measured 30 s for a Synapse, and 120 s for anybody once the resident was dead too.
+- The plot of seed 68 missed the 10 s of a return in 3 of 20 schedules, against none before. Both tests of a second join through Synapse failed.
 
-**What is left.** Changes of state still go to every listed server, and the two minutes still end the wait.
+**What stays.** It showed two races, which are fixed. Delivery kept an event's state for a second, and so could judge by one that a witness had just corrected.
+And a transaction that was under way undid a going back (`what_was_withheld_from_a_transaction_that_is_still_under_way_is_sent_after_it`).
 
-**The test.** `a_server_whose_leave_the_resident_hid_is_not_given_our_own_users_messages`, `in_a_closed_room_plain_members_hear_a_newcomer_once_the_witnesses_have_confirmed_them` and `what_was_withheld_from_a_transaction_that_is_still_under_way_is_sent_after_it`.
+**The test.** `a_server_whose_leave_the_resident_hid_is_not_given_our_own_users_messages` is expected to fail.

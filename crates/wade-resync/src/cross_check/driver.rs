@@ -20,7 +20,7 @@ use tokio::{
 use wade_graph::EventIndex;
 use wade_keys::Witnesses;
 use wade_protocol::Extension;
-use wade_rooms::{Forgeries, MAX_MODERATORS, OutboxIndex, Result, Room, Status, Unchecked, View};
+use wade_rooms::{Forgeries, MAX_MODERATORS, Result, Room, Unchecked, View};
 use wade_tasks::spawn_worker;
 
 use super::{
@@ -106,7 +106,6 @@ impl Driver {
             disputes: sender,
         };
         spawn_worker("await witnesses", limit_waits_for_witnesses(room.clone()));
-        spawn_worker("hurry for messages", hurry_for_messages(room.clone(), handle.clone()));
         let (machine, roll_call, forgeries, out_since, later_servers) = Default::default();
         let mut driver = Self {
             us,
@@ -361,20 +360,6 @@ impl Driver {
             }
         }
         Ok(candidates)
-    }
-}
-
-/// Our users' messages reach [nobody else](View::gives_only_to_resident) until the witnesses are heard.
-async fn hurry_for_messages(room: Room, handle: Handle) {
-    let (mut status, mut seen_until) = (room.watch(), OutboxIndex::default());
-    loop {
-        let has_more =
-            |it: &Status| it.awaits_witnesses && it.outbox_floor.max(seen_until) < it.outbox_end;
-        let Ok(end) = status.wait_for(has_more).await.map(|it| it.outbox_end) else { return };
-        seen_until = end;
-        if room.read(View::gives_only_to_resident).await.unwrap_or(true) {
-            handle.hurry();
-        }
     }
 }
 

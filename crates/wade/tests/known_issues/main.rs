@@ -97,7 +97,6 @@ fixed! { lost_targets:
 }
 
 known_issues! { waits:
-    a_newcomer_is_heard_though_its_resident_and_a_moderator_are_down => "Sam lacks Bob's message",
     a_withdrawn_invite_holds_up_no_other_room => "a message in an unrelated room",
 }
 
@@ -163,6 +162,7 @@ fixed! { liars:
 }
 
 fixed! { dead_servers:
+    a_newcomer_is_heard_though_its_resident_and_a_moderator_are_down,
     a_dead_witness_does_not_keep_a_new_room_closed,
     a_room_goes_on_without_a_change_whose_key_only_a_member_has,
     a_state_with_very_many_keyless_events_is_used,

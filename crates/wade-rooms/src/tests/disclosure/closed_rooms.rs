@@ -118,3 +118,45 @@ fn a_provisional_state_passes_on_a_message_of_a_closed_room_only_once_our_user_h
 
     assert!(server.serves("rogue", &hello) && !is_given(&server, "rogue", &later));
 }
+
+/// Synapse tells no state to a server that has left, so ours stays partial. The resident may be dead.
+#[test]
+fn a_member_of_a_closed_room_is_given_what_our_user_said_before_leaving_under_partial_state() {
+    let (mut model, mut server) = partial_room();
+    let said = ada_says(&mut model, &mut server);
+
+    server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+
+    assert!(server.serves("hub", &said));
+    assert!(server.serves("rogue", &said));
+}
+
+#[test]
+fn a_server_that_joins_a_private_room_under_partial_state_is_owed_what_we_said_while_it_was_in() {
+    let mut model = room();
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    let joined = json!({"history_visibility": "joined"});
+    model.add(draft(FOUNDER, "m.room.history_visibility", Some(""), joined));
+    model.add(member(FOUNDER, ADA, "invite"));
+    let (mut model, mut server) = joined_through("hub", model);
+    let mut said = Vec::new();
+    for membership in ["invite", "join", "leave", "invite", "join"] {
+        let start = model.order.len();
+        model.add(member(if membership == "join" { LATE } else { FOUNDER }, LATE, membership));
+        follow(&mut server, &model, start);
+        let place = server.engine.status().outbox_end;
+        let id = server.send(&mut model, message(ADA, "A secret")).unwrap();
+        said.push((id, place..server.engine.status().outbox_end, membership == "join"));
+    }
+    assert!(server.engine.status().destinations.ever_entitled().all(|it| it != "later"));
+    server.restart();
+
+    server.resync(&model);
+    server.restart();
+
+    let destinations = server.engine.status().destinations.clone();
+    for (id, place, was_in) in said {
+        let is_owed = destinations.owed(server_name!("later"), place.clone()).is_some();
+        assert_eq!([is_owed, server.serves("later", &id)], [was_in; 2], "{place:?}");
+    }
+}

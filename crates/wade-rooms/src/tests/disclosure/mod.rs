@@ -30,7 +30,6 @@ pub(super) fn partial_room() -> (Model, Server) {
     partial_room_through("hub")
 }
 
-/// Such a room gives messages to its resident alone, so only the resident meets the other reasons to withhold one.
 pub(super) fn partial_room_through(resident: &str) -> (Model, Server) {
     let mut model = room();
     let visibility = json!({"history_visibility": "joined"});

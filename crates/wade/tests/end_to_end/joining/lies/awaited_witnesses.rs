@@ -129,41 +129,6 @@ async fn a_message_that_awaits_the_witnesses_is_not_denied_and_is_served_once_th
     eventually("the message is served", async || (ask().await.status == 200).then_some(())).await;
 }
 
-/// The hub lists a server whose user it has banned, and hides the ban.
-#[tokio::test]
-async fn in_a_closed_room_plain_members_hear_a_newcomer_once_the_witnesses_have_confirmed_them() {
-    let mut scene = Scene::new(Speaks::PlainMatrix).await;
-    let Scene { world, hub, liar, witness, newcomer, room, ada, bob, cleo, .. } = &scene;
-    let (member, banned) = tokio::join!(Puppet::new(world), Puppet::new(world));
-    member.join(room, hub.name()).await;
-    banned.join(room, hub.name()).await;
-    let mut members = ada.state(room).await.into_iter();
-    let ((_, eve), join) = members.find(|((_, key), _)| key.ends_with(banned.name())).unwrap();
-    promote(ada, room, &cleo.id).await;
-    ada.set_state(room, "m.room.join_rules", json!({ "join_rule": "invite" })).await;
-    ada.post(&format!("/rooms/{room}/ban"), json!({ "user_id": eve })).await.ok();
-    ada.act(room, "invite", bob).await.ok();
-    scene.lie(scene.member_event(&eve).await, vec![join]).await;
-    let listed = json!([hub.name(), scene.honest.name(), member.name(), banned.name()]);
-    liar.falsify("/send_join/", move |answer| answer["servers_in_room"] = listed.clone());
-    [liar, witness].into_iter().for_each(|gate| gate.forbid(&["/backfill/"]));
-    [liar, witness].into_iter().for_each(|gate| gate.hold("/state"));
-
-    bob.join(room, hub.name()).await;
-    ada.sees(room, &bob.say(room, "Partial").await).await;
-    liar.stop_holding("/state");
-    newcomer.logs("the room has full state").await;
-    ada.sees(room, &bob.say(room, "Full").await).await;
-    has_membership(cleo, room, bob, "join").await;
-    scene.newcomer.crash_and_restart().await;
-    scene.witness.release();
-
-    for body in ["Partial", "Full"] {
-        member.is_pushed(|event| event["content"]["body"] == body).await;
-        assert!(banned.pushed().iter().all(|event| event["content"]["body"] != body));
-    }
-}
-
 #[tokio::test]
 async fn a_moderator_who_bears_out_the_resident_opens_no_room_while_an_honest_one_can_be_asked() {
     let (scene, _outside, eve) = a_hidden_ban_of_a_stranger().await;

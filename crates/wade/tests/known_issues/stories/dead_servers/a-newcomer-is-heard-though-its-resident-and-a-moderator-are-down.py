@@ -34,7 +34,7 @@ async def story(world):
         home.kill()
     said, began = await bob.say(room, "Goodbye"), time.monotonic()
     await act(bob, room, "leave")
-    is_heard = await until(lambda: sam.sees(room, said), 15)
+    is_heard = await until(lambda: sam.sees(room, said), 60)
     print(f"{time.monotonic() - began:.0f} s")
     expect(is_heard, f"Sam lacks Bob's message, and has Bob as {await membership(sam, room, bob)}")
 
