@@ -249,7 +249,9 @@ impl Accounts {
     /// The change is for [`Sessions::end_with`](crate::Sessions::end_with) to commit.
     pub async fn password_change(&self, user_id: &UserId, password: String) -> Result<Batch> {
         let mut batch = Batch::default();
-        batch.set_password_hash(user_id, self.passwords.hash(password).await?);
+        let hash = self.passwords.hash(password).await?;
+        let old = self.find(user_id).await?.and_then(|account| account.password_hash);
+        batch.set_password_hash(user_id, hash, old);
         // A thief's would otherwise be sent up to a day after they have been locked out.
         batch.drop_events_scheduled_by(user_id);
         Ok(batch)

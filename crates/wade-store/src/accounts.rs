@@ -168,9 +168,8 @@ impl Batch {
     }
 
     pub fn set_admin(&mut self, user: &UserId, is_admin: bool) {
-        if !is_admin {
-            self.entries.push(Entry::Demoted(user.to_owned()));
-        }
+        let entry = if is_admin { Entry::Promoted } else { Entry::Demoted };
+        self.entries.push(entry(user.to_owned()));
         let sql = "UPDATE accounts SET is_admin = ?2 WHERE user_id = ?1 AND is_deactivated = 0";
         self.push(sql, params![user, is_admin]);
     }
@@ -226,8 +225,9 @@ impl Batch {
         self.push("DELETE FROM new_users WHERE user_id = ?1", params![user]);
     }
 
-    pub fn set_password_hash(&mut self, user: &UserId, hash: String) {
-        self.entries.push(Entry::PasswordHash(user.to_owned(), hash.clone()));
+    /// The `old` one is only for the ledger.
+    pub fn set_password_hash(&mut self, user: &UserId, hash: String, old: Option<String>) {
+        self.entries.push(Entry::PasswordHash(user.to_owned(), hash.clone(), old));
         let sql =
             "UPDATE accounts SET password_hash = ?2 WHERE user_id = ?1 AND is_deactivated = 0";
         self.push(sql, params![user, hash]);

@@ -151,7 +151,7 @@ impl Committer {
         self.durable.store(turn.given.0, Ordering::Release);
         self.change_index.record(turn.given, std::mem::take(&mut turn.touched));
         if let Some(ledger) = self.ledger.get() {
-            ledger.append(&entries);
+            ledger.append(entries);
         }
         Ok(outcomes)
     }

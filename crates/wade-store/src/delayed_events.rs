@@ -134,6 +134,7 @@ impl Batch {
     }
 
     pub fn restart_delayed_event(&mut self, event: &DelayedEvent, now: u64) {
+        self.entries.push(Entry::DelayedEventRestarted(event.id.clone()));
         let sql = "UPDATE delayed_events SET since = ?2, due = ?3 WHERE delay_id = ?1";
         self.push(sql, params![&*event.id, now, now + event.delay]);
     }

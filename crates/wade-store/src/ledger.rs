@@ -12,19 +12,23 @@ use std::{
     sync::OnceLock,
 };
 
+use parking_lot::Mutex;
 use ruma::{OwnedDeviceId, OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Moment, Result, StreamPosition};
 
 pub(crate) const EXTENSION: &str = "entries";
+const RESTARTS_REMEMBERED: usize = 10_000;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Entry {
     Created(OwnedUserId),
-    PasswordHash(OwnedUserId, String),
+    /// The new hash, and the one that it replaced.
+    PasswordHash(OwnedUserId, String, Option<String>),
     LoggedIn(OwnedUserId, OwnedDeviceId),
     LoggedOut(OwnedUserId, OwnedDeviceId),
+    Promoted(OwnedUserId),
     Demoted(OwnedUserId),
     Suspended(OwnedUserId, bool),
     Locked(OwnedUserId, bool),
@@ -32,6 +36,8 @@ pub(crate) enum Entry {
     Deactivated(OwnedUserId),
     Reactivated(OwnedUserId),
     DelayedEventsDropped(OwnedUserId),
+    /// A call does that every few seconds, so not every time is noted.
+    DelayedEventRestarted(String),
     /// Its ID, its outcome and the time.
     DelayedEventNotSent(String, String, u64),
     /// With the user's join, unless they are out.
@@ -43,13 +49,34 @@ pub(crate) struct Ledger {
     pub(crate) folder: PathBuf,
     pub(crate) file: PathBuf,
     pub(crate) run: u64,
-    /// Of every database that the folder knows. It is read at the first need.
+    /// It is read at the first need.
     pub(crate) names: OnceLock<HashSet<OwnedUserId>>,
+    /// The delayed events whose restarts need not be noted again.
+    pub(crate) restarted: Mutex<HashSet<String>>,
 }
 
 impl Ledger {
-    /// Returns once they are on disk. Their commit cannot be taken back, so a failure is only logged.
-    pub(crate) fn append(&self, entries: &[(StreamPosition, Entry)]) {
+    /// Returns once they are on disk.
+    pub(crate) fn append(&self, mut entries: Vec<(StreamPosition, Entry)>) {
+        entries.retain(|(_, entry)| self.is_news(entry));
+        self.write(&entries, File::sync_all);
+    }
+
+    pub(crate) fn append_unsynced(&self, entries: &[(StreamPosition, Entry)]) {
+        self.write(entries, |_| Ok(()));
+    }
+
+    fn is_news(&self, entry: &Entry) -> bool {
+        let Entry::DelayedEventRestarted(id) = entry else { return true };
+        let mut restarted = self.restarted.lock();
+        if restarted.len() >= RESTARTS_REMEMBERED {
+            restarted.clear();
+        }
+        restarted.insert(id.clone())
+    }
+
+    /// Their commit cannot be taken back, so a failure is only logged.
+    fn write(&self, entries: &[(StreamPosition, Entry)], finish: fn(&File) -> io::Result<()>) {
         let append = || -> io::Result<()> {
             let mut text = Vec::new();
             for (position, entry) in entries {
@@ -60,7 +87,7 @@ impl Ledger {
             let mut file =
                 File::options().append(true).create(true).mode(0o600).open(&self.file)?;
             file.write_all(&text)?;
-            file.sync_all()
+            finish(&file)
         };
         if !entries.is_empty()
             && let Err(error) = append()
@@ -70,11 +97,13 @@ impl Ledger {
         }
     }
 
-    /// Those of every database that the folder knows, oldest first.
-    pub(crate) fn all_entries(&self) -> Result<impl Iterator<Item = Entry>> {
+    /// Oldest first. The others are those of every other database that the folder knows.
+    pub(crate) fn entries(&self, with_others: bool) -> Result<impl Iterator<Item = Entry>> {
         let mut entries = Vec::new();
         for file in fs::read_dir(&self.folder).into_iter().flatten().flatten().map(|it| it.path()) {
-            if file.extension().is_some_and(|it| it == EXTENSION) {
+            if file == self.file
+                || with_others && file.extension().is_some_and(|it| it == EXTENSION)
+            {
                 entries.extend(read(&file).map_err(|error| unreadable(&file, &error))?);
             }
         }

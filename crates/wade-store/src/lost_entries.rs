@@ -1,12 +1,16 @@
 //! Keeping the [ledger](crate::ledger), and asking it what the database has lost.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashSet},
     path::{Path, PathBuf},
     sync::OnceLock,
 };
 
-use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, ServerName, UserId};
+use parking_lot::Mutex;
+use ruma::{
+    MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, ServerName,
+    UserId,
+};
 
 use crate::{
     Batch, Result, Store,
@@ -27,10 +31,14 @@ pub struct LostJoin {
 impl Entry {
     fn redo(self, batch: &mut Batch) {
         match self {
-            Self::Created(_) | Self::Membership(..) | Self::Peer(..) => {}
-            Self::PasswordHash(user, hash) => batch.set_password_hash(&user, hash),
+            Self::Created(_)
+            | Self::DelayedEventRestarted(_)
+            | Self::Membership(..)
+            | Self::Peer(..) => {}
+            Self::PasswordHash(user, hash, old) => batch.set_password_hash(&user, hash, old),
             Self::LoggedIn(user, device) => batch.end_tokens_of(&user, &device),
             Self::LoggedOut(user, device) => batch.remove_device(&user, &device),
+            Self::Promoted(user) => batch.set_admin(&user, true),
             Self::Demoted(user) => batch.set_admin(&user, false),
             Self::Suspended(user, is_so) => batch.set_suspended(&user, is_so),
             Self::Locked(user, is_so) => batch.set_locked(&user, is_so),
@@ -56,10 +64,13 @@ impl Store {
     /// From now on, each commit's entries are written to the ledger in `folder` before it returns.
     pub fn keep_ledger_in(&self, folder: PathBuf) -> Result<()> {
         let (file, run) = (self.ledger_file(&folder), self.runs[self.runs.len() - 1].number);
-        let ledger = Ledger { folder, file, run, names: OnceLock::new() };
+        let ledger =
+            Ledger { folder, file, run, names: OnceLock::new(), restarted: Mutex::default() };
         if !ledger.file.exists() {
             let users = self.values("SELECT user_id FROM accounts", params![])?.into_iter();
-            ledger.append(&Vec::from_iter(users.map(|it| (self.position(), Entry::Created(it)))));
+            let names = Vec::from_iter(users.map(|it| (self.position(), Entry::Created(it))));
+            // A takeover must not wait for the disk.
+            ledger.append_unsynced(&names);
         }
         self.committer.ledger.get_or_init(|| ledger);
         Ok(())
@@ -72,10 +83,43 @@ impl Store {
             entries.extend(read(&file).map_err(|error| unreadable(&file, &error))?);
         }
         entries.sort_by_key(|(moment, _)| moment.run);
+        let (mut hashes, mut restarted) = (BTreeMap::new(), HashSet::new());
         for (moment, entry) in entries {
-            if self.has_newly_lost(moment)? {
-                entry.redo(batch);
+            if let Entry::DelayedEventRestarted(id) = &entry {
+                restarted.insert(id.clone());
             }
+            if !self.has_newly_lost(moment)? {
+                continue;
+            }
+            // A process with another ledger may have set a newer password, or given the name away.
+            let may_be_outdated = self.has_run_without(moment);
+            match &entry {
+                Entry::Promoted(_) if may_be_outdated => continue,
+                Entry::PasswordHash(user, new, old) if may_be_outdated => {
+                    let stored = self.account(user)?.and_then(|it| it.password_hash);
+                    let hash = hashes.entry(user.clone()).or_insert(stored);
+                    if hash != old {
+                        continue;
+                    }
+                    *hash = Some(new.clone());
+                }
+                Entry::Deactivated(user) => drop(hashes.insert(user.clone(), None)),
+                _ => {}
+            }
+            entry.redo(batch);
+        }
+        self.count_delays_afresh(&restarted, batch)
+    }
+
+    /// Their last restarts may be lost, and none may be sent early.
+    fn count_delays_afresh(&self, restarted: &HashSet<String>, batch: &mut Batch) -> Result<()> {
+        let now = u64::from(MilliSecondsSinceUnixEpoch::now().get());
+        let sql = "SELECT delay_id, delay FROM delayed_events WHERE outcome IS NULL";
+        let scheduled: Vec<(String, u64)> = self.rows(sql, params![])?;
+        for (id, delay) in scheduled.into_iter().filter(|(id, _)| restarted.contains(id)) {
+            // `since` stays: the event may have been sent at any time after it.
+            let sql = "UPDATE delayed_events SET due = ?2 WHERE delay_id = ?1 AND outcome IS NULL";
+            batch.push(sql, params![id, now + delay]);
         }
         Ok(())
     }
@@ -86,7 +130,7 @@ impl Store {
         if let Some(names) = ledger.names.get() {
             return Ok(names.contains(user));
         }
-        let names = ledger.all_entries()?.filter_map(|entry| match entry {
+        let names = ledger.entries(self.began_as_a_restore()?)?.filter_map(|entry| match entry {
             Entry::Created(user) => Some(user),
             _ => None,
         });
@@ -99,7 +143,7 @@ impl Store {
             return Ok(Vec::new());
         }
         let (mut joins, mut peers) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
-        for entry in ledger.all_entries()? {
+        for entry in ledger.entries(self.began_as_a_restore()?)? {
             match entry {
                 Entry::Membership(user, room, join) => drop(joins.insert((user, room), join)),
                 Entry::Peer(room, peer) => {

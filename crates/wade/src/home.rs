@@ -1,6 +1,6 @@
 //! A server's own things, opened from its storage: who it is, and what it keeps.
 
-use std::{fs, sync::Arc};
+use std::{fs, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use ruma::ServerName;
@@ -33,7 +33,7 @@ impl Home {
     pub(crate) async fn open_stopped(storage: Storage, server_name: &ServerName) -> Result<Self> {
         let home = Self::open(storage, server_name).await?;
         let Self { store, storage, .. } = &home;
-        if store.follows_a_restore()? && !LastCommit::of(storage).shows_new_loss(store)? {
+        if store.follows_a_restore()? && !home.has_gone_back(&ledger::readable(&storage.folder))? {
             let mut batch = Batch::default();
             store.note_restore(&mut batch);
             store.commit(batch).await.with_context(|| storage.cannot_use())?;
@@ -123,6 +123,18 @@ impl Home {
         Ok(Self { identity: Arc::new(identity), store, storage })
     }
 
+    /// Whether the data folder or one of the `ledgers` shows a loss that has yet to be dealt with.
+    fn has_gone_back(&self, ledgers: &[PathBuf]) -> Result<bool> {
+        let Self { store, storage, .. } = self;
+        let notes = ledgers.iter().map(|folder| LastCommit::in_ledger(folder, store));
+        for note in notes.chain([LastCommit::of(storage)]) {
+            if note.shows_new_loss(store).with_context(|| storage.cannot_use())? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// If the database is known to be older than it was, this sees to it that no one-time key is handed
     /// out twice, that no session comes back, and that no room signs before it has caught up.
     pub(crate) async fn open_rooms(&self) -> Result<Rooms> {
@@ -131,11 +143,8 @@ impl Home {
         let rooms = rooms.with_context(|| storage.cannot_use())?;
         let restored = storage.folder.path().join(RESTORED_FILE);
         let is_restored = restored.try_exists()?;
-        let (ledgers, mut has_gone_back) = (ledger::readable(&storage.folder), false);
-        let notes = ledgers.iter().map(|folder| LastCommit::in_ledger(folder, store));
-        for note in notes.chain([LastCommit::of(storage)]) {
-            has_gone_back |= note.shows_new_loss(store).with_context(|| storage.cannot_use())?;
-        }
+        let ledgers = ledger::readable(&storage.folder);
+        let has_gone_back = self.has_gone_back(&ledgers)?;
         if has_gone_back && !is_restored {
             tracing::error!("the database has lost commits, and is treated as a restored backup");
         }

@@ -28,6 +28,10 @@ pub(crate) async fn follow_ledger(home: &mut Home, ledger: &Path) -> Result<()> 
     let mut known = ImportedKeys::stored(&home.identity.server_name, &home.store)?;
     let others = listed.lines().filter(|&it| it != in_use).filter_map(parse);
     let lost = Vec::from_iter(others.filter(|(id, _)| !known.has(id)));
+    // The key in use may be older than the ledger.
+    let last = listed.lines().last().and_then(parse);
+    let has_lost_successor =
+        known.has(&home.identity.key_id()) && last.is_some_and(|(id, _)| !known.has(&id));
     if !lost.is_empty() {
         for (id, key) in lost {
             known.add_retired(id, key, home.store.latest_date()?);
@@ -39,7 +43,7 @@ pub(crate) async fn follow_ledger(home: &mut Home, ledger: &Path) -> Result<()> 
     if listed.lines().last() == Some(&in_use) {
         return Ok(());
     }
-    if listed.lines().any(|it| it == in_use) {
+    if has_lost_successor || listed.lines().any(|it| it == in_use) {
         let old = home.identity.key_id();
         tracing::warn!(
             "the key {old} was retired after this copy was made, so a new one takes over"

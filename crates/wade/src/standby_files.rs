@@ -9,6 +9,7 @@ use crate::{
         ADMIN_TOKEN_FILE, DataDir, LAST_COMMIT_FILE, LASTING_SECRETS, OPERATOR_TOKEN_FILE,
         SIGNING_KEY_FILE,
     },
+    ledger,
     secrets::new_token,
     settings::RegistrationMode,
 };
@@ -38,5 +39,6 @@ fn write(folder: &DataDir, shared: Vec<(&str, String)>, mode: RegistrationMode) 
     if !folder.path().join(LAST_COMMIT_FILE).try_exists()? {
         folder.create(LAST_COMMIT_FILE, |_| Ok(()))?;
     }
+    ledger::writable(folder);
     Ok(())
 }

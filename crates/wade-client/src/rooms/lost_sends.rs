@@ -39,7 +39,8 @@ pub(super) fn find(view: &View, draft: &Draft, since: u64) -> Result<LostSend> {
             if content == draft.content {
                 return Ok(LostSend::Found(event.id().to_owned()));
             }
-            if content.is_empty() && draft.state_key.is_none() {
+            let is_blank_message = content.is_empty() && draft.state_key.is_none();
+            if is_blank_message || view.shown(event)?.redacted_because.is_some() {
                 outcome = LostSend::Unknown;
             }
         }

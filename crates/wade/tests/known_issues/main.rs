@@ -102,6 +102,10 @@ known_issues! { backlogs:
 }
 
 known_issues! { restores:
+    a_second_restore_revives_no_session_from_before_a_new_password
+        => "the thief's token works after the password was reset",
+    a_restore_revives_no_session_that_ended_before_a_takeover
+        => "the thief's token gives 200, and the old password 200",
     a_room_that_was_left_after_the_backup_stays_left_among_plain_peers
         => "Alice is joined again at home",
 }
@@ -118,6 +122,13 @@ fixed! { as_root:
 }
 
 fixed! { disks:
+    a_takeover_undoes_no_newer_password,
+    a_restore_does_not_repeat_delayed_state_that_was_redacted,
+    a_restore_sends_no_delayed_event_early_that_was_restarted,
+    a_restore_demotes_no_admin_who_was_promoted_again,
+    a_restore_takes_no_names_from_another_servers_ledger,
+    a_key_from_before_the_ledger_does_not_replace_its_successor,
+    a_rotation_on_an_old_data_folder_revives_no_session,
     after_an_empty_disk_a_message_brings_us_back_and_typing_does_not,
     an_old_data_folder_signs_nothing_while_no_peer_answers,
     the_ledger_brings_us_back_to_a_silent_room,
