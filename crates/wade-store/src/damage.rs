@@ -47,6 +47,10 @@ impl<D: Database> Database for Guarded<D> {
         self.attempt(|database| database.bytes_beside(tables))
     }
 
+    fn make_room_to_delete(&self, most: usize) -> Result<usize> {
+        self.attempt(|database| database.make_room_to_delete(most))
+    }
+
     fn reclaim(&self) -> Result<()> {
         self.attempt(D::reclaim)
     }

@@ -47,6 +47,12 @@ pub trait Database: Send + Sync + 'static {
     /// Frees the space of rows that have been deleted or replaced. It may take long.
     fn reclaim(&self) -> Result<()>;
 
+    /// How many rows, from one to `most`, the disk has room to delete in the next commit. If it is short of
+    /// room, this first [reclaims](Self::reclaim) what earlier commits have deleted.
+    fn make_room_to_delete(&self, most: usize) -> Result<usize> {
+        Ok(most)
+    }
+
     /// Runs `work` atomically, and returns `Ok` only once it would survive a power cut.
     fn transaction(&self, work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()>;
 }

@@ -179,7 +179,11 @@ impl Database for Sqlite {
     }
 
     fn reclaim(&self) -> Result<()> {
-        space::reclaim(&self.writer)
+        space::reclaim(&self.writer, self.path.as_deref())
+    }
+
+    fn make_room_to_delete(&self, most: usize) -> Result<usize> {
+        space::make_room_to_delete(&self.writer, self.path.as_deref(), most)
     }
 
     fn transaction(&self, work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()> {

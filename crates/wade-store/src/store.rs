@@ -151,6 +151,11 @@ impl Store {
         self.database.bytes_in_use()
     }
 
+    /// See [`Database::make_room_to_delete`].
+    pub fn make_room_to_delete(&self, most: usize) -> Result<usize> {
+        self.database.make_room_to_delete(most)
+    }
+
     /// See [`Database::reclaim`].
     pub fn reclaim(&self) -> Result<()> {
         self.database.reclaim()

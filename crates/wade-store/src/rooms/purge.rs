@@ -49,12 +49,15 @@ const BY_ID: &[&str] = &[
 struct Rows {
     table: &'static str,
     any: &'static str,
-    /// Removes few enough that other commits hardly wait.
+    /// Its last parameter says how many. The fixed limit is for PostgreSQL, which may plan without that.
     delete_some: &'static str,
 }
 
+/// Few enough that other commits hardly wait.
+const ROWS_AT_ONCE: usize = 1000;
+
 macro_rules! rows {
-    ($table:literal ($key:literal) where $condition:literal) => {
+    ($table:literal ($key:literal) where $condition:literal limit $limit:literal) => {
         Rows {
             table: $table,
             any: concat!("SELECT 1 FROM ", $table, " WHERE ", $condition, " LIMIT 1"),
@@ -63,13 +66,15 @@ macro_rules! rows {
                 $table,
                 " WHERE (",
                 $key,
-                ") IN (SELECT ",
+                ") IN (SELECT * FROM (SELECT ",
                 $key,
                 " FROM ",
                 $table,
                 " WHERE ",
                 $condition,
-                " LIMIT 1000)"
+                " LIMIT 1000) AS found LIMIT ",
+                $limit,
+                ")"
             ),
         }
     };
@@ -81,41 +86,41 @@ pub(super) fn tables_of_history() -> impl Iterator<Item = &'static str> {
 }
 
 const BY_NUMBER: &[Rows] = &[
-    rows!("audience" ("room, server_name") where "room = ?1"),
-    rows!("changed_events" ("room, position, event") where "room = ?1"),
-    rows!("content_changes" ("room, position, event") where "room = ?1"),
-    rows!("erasures" ("room, position, target") where "room = ?1"),
-    rows!("gap_notices" ("room, position") where "room = ?1"),
-    rows!("indexed_stretches" ("room, participation") where "room = ?1"),
-    rows!("log" ("room, number") where "room = ?1"),
-    rows!("log_blocks" ("room, number") where "room = ?1"),
-    rows!("mentions" ("room, name, log_index") where "room = ?1"),
-    rows!("moved_rows" ("room, log_index, anchor, rank") where "room = ?1"),
-    rows!("pending" ("room, name") where "room = ?1"),
-    rows!("reinstatements" ("room, position, log_index") where "room = ?1"),
-    rows!("relations" ("room, parent, log_index") where "room = ?1"),
-    rows!("room_notes" ("room, name") where "room = ?1"),
-    rows!("speakers" ("room, sender") where "room = ?1"),
-    rows!("spool" ("room, place, number") where "room = ?1"),
-    rows!("swept" ("room") where "room = ?1"),
-    rows!("withdrawals" ("room, position, event_id") where "room = ?1"),
+    rows!("audience" ("room, server_name") where "room = ?1" limit "?2"),
+    rows!("changed_events" ("room, position, event") where "room = ?1" limit "?2"),
+    rows!("content_changes" ("room, position, event") where "room = ?1" limit "?2"),
+    rows!("erasures" ("room, position, target") where "room = ?1" limit "?2"),
+    rows!("gap_notices" ("room, position") where "room = ?1" limit "?2"),
+    rows!("indexed_stretches" ("room, participation") where "room = ?1" limit "?2"),
+    rows!("log" ("room, number") where "room = ?1" limit "?2"),
+    rows!("log_blocks" ("room, number") where "room = ?1" limit "?2"),
+    rows!("mentions" ("room, name, log_index") where "room = ?1" limit "?2"),
+    rows!("moved_rows" ("room, log_index, anchor, rank") where "room = ?1" limit "?2"),
+    rows!("pending" ("room, name") where "room = ?1" limit "?2"),
+    rows!("reinstatements" ("room, position, log_index") where "room = ?1" limit "?2"),
+    rows!("relations" ("room, parent, log_index") where "room = ?1" limit "?2"),
+    rows!("room_notes" ("room, name") where "room = ?1" limit "?2"),
+    rows!("speakers" ("room, sender") where "room = ?1" limit "?2"),
+    rows!("spool" ("room, place, number") where "room = ?1" limit "?2"),
+    rows!("swept" ("room") where "room = ?1" limit "?2"),
+    rows!("withdrawals" ("room, position, event_id") where "room = ?1" limit "?2"),
 ];
 
 const BY_KEY: &[Rows] = &[
-    rows!("citers" ("key, last") where "key >= ?1 AND key < ?2"),
-    rows!("client_transactions" ("key") where "key >= ?1 AND key < ?2"),
-    rows!("event_hashes" ("key") where "key >= ?1 AND key < ?2"),
-    rows!("events" ("key") where "key >= ?1 AND key < ?2"),
-    rows!("marks" ("key") where "key >= ?1 AND key < ?2"),
-    rows!("outbox" ("key") where "key >= ?1 AND key < ?2"),
-    rows!("redactions" ("target, key") where "key >= ?1 AND key < ?2"),
-    rows!("standings" ("key") where "key >= ?1 AND key < ?2"),
-    rows!("state_nodes" ("key") where "key >= ?1 AND key < ?2"),
+    rows!("citers" ("key, last") where "key >= ?1 AND key < ?2" limit "?3"),
+    rows!("client_transactions" ("key") where "key >= ?1 AND key < ?2" limit "?3"),
+    rows!("event_hashes" ("key") where "key >= ?1 AND key < ?2" limit "?3"),
+    rows!("events" ("key") where "key >= ?1 AND key < ?2" limit "?3"),
+    rows!("marks" ("key") where "key >= ?1 AND key < ?2" limit "?3"),
+    rows!("outbox" ("key") where "key >= ?1 AND key < ?2" limit "?3"),
+    rows!("redactions" ("target, key") where "key >= ?1 AND key < ?2" limit "?3"),
+    rows!("standings" ("key") where "key >= ?1 AND key < ?2" limit "?3"),
+    rows!("state_nodes" ("key") where "key >= ?1 AND key < ?2" limit "?3"),
 ];
 
 /// There a room's rows are scattered among all others, so it is searched a stretch at a time.
 const EVENT_IDS: Rows = rows!("event_ids" ("fingerprint, key")
-    where "key >= ?1 AND key < ?2 AND fingerprint >= ?3 AND fingerprint < ?4");
+    where "key >= ?1 AND key < ?2 AND fingerprint >= ?3 AND fingerprint < ?4" limit "?5");
 const FINGERPRINTS_AT_ONCE: i64 = 1 << 24;
 
 impl Store {
@@ -190,11 +195,14 @@ impl Store {
 
     async fn erase(&self, &Rows { any, delete_some, .. }: &Rows, params: Vec<Value>) -> Result<()> {
         loop {
-            let (mut batch, params) = (Batch::default(), params.clone());
-            batch.push(delete_some, params.clone());
+            let (mut with_limit, params) = (params.clone(), params.clone());
             if self.read(move |store| store.value::<i64>(any, params)).await?.is_none() {
                 return Ok(());
             }
+            let rows = self.read(|store| store.make_room_to_delete(ROWS_AT_ONCE)).await?;
+            with_limit.extend(params![rows as u64]);
+            let mut batch = Batch::default();
+            batch.push(delete_some, with_limit);
             self.commit(batch).await?;
         }
     }

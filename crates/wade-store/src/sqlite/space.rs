@@ -1,14 +1,19 @@
 //! How much of SQLite's file is in use, and giving the rest back to the file system.
 
-use std::time::Duration;
+use std::{path::Path, time::Duration};
 
 use parking_lot::{Mutex, MutexGuard};
 use rusqlite::Connection;
 
-use crate::Result;
+use crate::{Error, Result};
 
 /// Each step moves this many pages at most, and then lets a commit pass.
-const ONE_STEP: &str = "PRAGMA incremental_vacuum(512)";
+const PAGES_AT_ONCE: usize = 512;
+
+/// Moving a page writes it to the log, with those that point to it.
+const LOG_BYTES_PER_MOVED_PAGE: u64 = 16 << 10;
+/// A freed page is overwritten, by way of the log. This is twice the largest event.
+const LOG_BYTES_PER_DELETED_ROW: u64 = 128 << 10;
 
 /// How long commits wait for readers to leave the write-ahead log. A backup may not for minutes.
 const WAIT_FOR_READERS: Duration = Duration::from_millis(50);
@@ -37,15 +42,44 @@ pub(super) fn bytes_beside(connection: &Connection, tables: &[&str]) -> Result<u
 
 /// Deleted content is overwritten where its page stays in use. Free pages and the write-ahead log
 /// still have it, so both are cut off.
-pub(super) fn reclaim(writer: &Mutex<Connection>) -> Result<()> {
+pub(super) fn reclaim(writer: &Mutex<Connection>, file: Option<&Path>) -> Result<()> {
     let (mut writer, mut free) = (writer.lock(), u64::MAX);
     while let left @ 1.. = free_pages(&writer)?
         && left < std::mem::replace(&mut free, left)
     {
+        let pages = room_for(file, PAGES_AT_ONCE, LOG_BYTES_PER_MOVED_PAGE)?;
+        let step = format!("PRAGMA incremental_vacuum({pages})");
         // It frees one page for each row that is asked for.
-        writer.prepare(ONE_STEP)?.query(())?.mapped(|_| Ok(())).try_for_each(|row| row)?;
+        writer.prepare(&step)?.query(())?.mapped(|_| Ok(())).try_for_each(|row| row)?;
+        if pages < PAGES_AT_ONCE {
+            cut_off_log(&writer)?;
+        }
         MutexGuard::bump(&mut writer);
     }
+    cut_off_log(&writer)
+}
+
+pub(super) fn make_room_to_delete(
+    writer: &Mutex<Connection>,
+    file: Option<&Path>,
+    most: usize,
+) -> Result<usize> {
+    let rows = || room_for(file, most, LOG_BYTES_PER_DELETED_ROW);
+    if rows()? < most {
+        reclaim(writer, file)?;
+    }
+    rows()
+}
+
+/// How many times `bytes` fit on the disk of `file`, from one to `most`.
+fn room_for(file: Option<&Path>, most: usize, bytes: u64) -> Result<usize> {
+    let Some(file) = file else { return Ok(most) };
+    let disk = rustix::fs::statvfs(file)
+        .map_err(|error| Error::Failed(format!("cannot measure its disk: {error}")))?;
+    Ok((disk.f_bavail * disk.f_frsize / bytes).max(1).min(most as u64) as usize)
+}
+
+fn cut_off_log(writer: &Connection) -> Result<()> {
     writer.busy_timeout(WAIT_FOR_READERS)?;
     let outcome = writer.query_one("PRAGMA wal_checkpoint(TRUNCATE)", (), |_| Ok(()));
     Ok(writer.busy_timeout(USUAL_WAIT).and(outcome)?)

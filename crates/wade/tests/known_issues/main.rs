@@ -115,6 +115,8 @@ fixed! { as_root:
     lost_commits_are_noticed_after_restored_was_run_as_root,
     a_restart_on_a_full_disk_gives_no_bare_io_error,
     reading_goes_on_if_a_token_is_due_on_a_full_disk,
+    a_purge_frees_a_disk_that_is_nearly_full,
+    retention_frees_a_disk_that_is_nearly_full,
 }
 
 fixed! { disks:

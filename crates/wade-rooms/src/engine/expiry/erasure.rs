@@ -44,7 +44,8 @@ impl Engine {
             return Ok(false);
         }
         let (cache, mut edits) = (self.cache().clone(), Edits::new(self));
-        let due = cache.store.erasures(cache.number, until, cache.tuning.sweep_rows)?;
+        let most = cache.store.make_room_to_delete(cache.tuning.sweep_rows)?;
+        let due = cache.store.erasures(cache.number, until, most)?;
         for &(hash, at) in &due {
             self.buffer.batch.remove_erasure(cache.number, hash, at);
             let Some(target) = stored(&edits.cache, hash)? else { continue };

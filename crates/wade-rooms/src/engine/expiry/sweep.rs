@@ -41,7 +41,7 @@ impl Engine {
         is_owed: impl Fn(EventIndex) -> bool,
     ) -> Result<Swept> {
         let (cache, rest) = (self.cache().clone(), from..self.horizon.shown_from);
-        let most = cache.tuning.sweep_rows;
+        let most = cache.store.make_room_to_delete(cache.tuning.sweep_rows)?;
         let rows = cache.store.log(cache.number, rest, Forward, Display::Hidden, most)?;
         let Some(end) = rows.last().map(|row| row.log_index.next()) else {
             return Ok(Swept { next: None, first_owed: None });
@@ -111,9 +111,8 @@ impl Engine {
         mut range: Range<EventIndex>,
     ) -> Result<Range<EventIndex>> {
         let (cache, named, mut edits) = (self.cache().clone(), self.named()?, Edits::new(self));
-        for index in
-            cache.store.messages_among(cache.number, &mut range, cache.tuning.sweep_rows)?
-        {
+        let most = cache.store.make_room_to_delete(cache.tuning.sweep_rows)?;
+        for index in cache.store.messages_among(cache.number, &mut range, most)? {
             let meta = self.buffer.meta(index)?;
             if meta.log_index.or(meta.shown_early).is_some() {
                 continue;

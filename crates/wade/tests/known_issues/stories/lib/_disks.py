@@ -6,9 +6,11 @@ import os
 import subprocess
 
 from _operating import NO_RATE_LIMITS, download, must, postgres, upload, wade  # noqa: F401
-from world import need
+from case import expect
+from world import need, until
 
 CONTROL = bool(os.environ.get("CONTROL"))
+BULK = "<some bulk>"
 
 
 class Disk:
@@ -19,6 +21,10 @@ class Disk:
         with contextlib.suppress(OSError), open(self.ballast, "ab", buffering=0) as ballast:
             while True:
                 ballast.write(bytes(1 << 20))
+
+    def fill_all_but(self, size):
+        self.fill()
+        os.truncate(self.ballast, self.ballast.stat().st_size - size)
 
     def free(self):
         self.ballast.unlink(missing_ok=True)
@@ -42,6 +48,22 @@ async def use_up_the_log(user):
         if (await user.call("PUT", f"/user/{user.id}/account_data/filler", {"n": number})).status == 507:
             return
     need(False, "the disk did not get full")
+
+
+async def bulky_room(user):
+    """A room with 11 MB of messages, which have `BULK` on every page."""
+    room = await user.create_room("private_chat")
+    for _ in range(20):
+        await asyncio.gather(*(user.say(room, BULK.join(os.urandom(500).hex() for _ in range(55))) for _ in range(10)))
+    return room
+
+
+async def expect_bulk_to_go(server):
+    files = database, log = server.data / "wade.sqlite", server.data / "wade.sqlite-wal"
+    has_shrunk = await until(lambda: sum(file.stat().st_size for file in files) < 4 << 20, 60)
+    expect(has_shrunk, f"the database still has {database.stat().st_size >> 10} KiB, and its log {log.stat().st_size >> 10}")
+    is_gone = await until(lambda: not any(BULK.encode() in file.read_bytes() for file in files), 60)
+    expect(is_gone, "the messages' text is still on the disk")
 
 
 class Proxy:
