@@ -4,8 +4,8 @@
 
 **How it showed.** A receipt that was made while a peer was down for three seconds never reached it.
 
-**The cause.** Receipts and presence were dropped with the first transaction that failed.
+**The cause.** Receipts and presence are dropped with the first transaction that failed.
 
-**The fix.** They wait in the durable queue, where each replaces the last for its user, room and thread. That costs a row for each of up to 100 servers in a room, and a commit when a peer has taken them.
+**Not fixed.** Putting them in the durable queue was tried and undone. A model testing the clients' fixes found that there they held up room keys, lengthened the back-off for messages, gave presence a wrong age, and piled up for dead peers.
 
-**The tests.** `the_furthest_receipt_of_each_thread_waits_for_a_peer_that_is_down`, `a_change_of_presence_waits_for_a_peer_that_is_down`.
+**The tests.** `the_furthest_receipt_of_each_thread_waits_for_a_peer_that_is_down`, `a_change_of_presence_waits_for_a_peer_that_is_down`: both are expected to fail. A fix must also pass `a_receipt_that_a_peer_defers_holds_up_no_room_key`.

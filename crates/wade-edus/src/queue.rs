@@ -85,25 +85,16 @@ impl EduQueue {
     /// giving subjects.
     pub async fn commit(
         &self,
-        batch: Batch,
+        mut batch: Batch,
         sender: &UserId,
         edus: Vec<Durable>,
     ) -> Result<StreamPosition> {
-        self.commit_for_each(batch, edus.into_iter().map(|edu| (sender, edu)).collect()).await
-    }
-
-    /// As [`Self::commit`], with a sender for each EDU.
-    pub async fn commit_for_each(
-        &self,
-        mut batch: Batch,
-        edus: Vec<(&UserId, Durable)>,
-    ) -> Result<StreamPosition> {
-        for (number, (sender, edu)) in (0..).zip(&edus) {
+        for (number, edu) in (0..).zip(&edus) {
             edu.add_to(&mut batch, sender, number);
         }
         let outcome = self.store.commit(batch).await;
         // Even a commit that fails may have reached the disk.
-        self.report(edus.into_iter().map(|(_, edu)| edu.destination));
+        self.report(edus.into_iter().map(|edu| edu.destination));
         outcome
     }
 

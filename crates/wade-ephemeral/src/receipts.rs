@@ -3,7 +3,7 @@
 mod threads;
 mod unconfirmed;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use ruma::{
     EventId, ID_MAX_BYTES, MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedServerName, OwnedUserId,
@@ -12,15 +12,14 @@ use ruma::{
 };
 use serde::Deserialize;
 use serde_json::{json, value::RawValue};
-use wade_edus::{Edu, EduHandlers};
+use wade_edus::EduHandlers;
 use wade_graph::{Lookup, Slot};
 use wade_http::{MatrixError, Result, each_field};
 use wade_rooms::{LogIndex, Room, View};
 use wade_store::{Batch, Store, StreamPosition, receipts::Receipt};
-use wade_tasks::Turns;
 
 use self::unconfirmed::{Unconfirmed, is_no_member};
-use crate::sharing::{News, Sharing, is_remote_member, require_own_user};
+use crate::sharing::{Sharing, is_remote_member, require_own_user};
 
 const EDU_TYPE: &str = "m.receipt";
 /// Other servers' users' receipts only put a picture beside a message.
@@ -37,7 +36,6 @@ pub struct Receipts {
     store: Store,
     sharing: Sharing,
     unconfirmed: Unconfirmed,
-    publishing: Arc<Turns<(OwnedUserId, OwnedRoomId)>>,
 }
 
 /// One receipt of an EDU: its user, the event that it names, and the rest.
@@ -56,7 +54,7 @@ struct ReceiptData {
 impl Receipts {
     pub(crate) fn start(store: Store, sharing: Sharing, handlers: &EduHandlers) -> Self {
         let unconfirmed = Unconfirmed::start(store.clone(), sharing.all_rooms());
-        let receipts = Self { store, sharing, unconfirmed, publishing: Turns::new(1).into() };
+        let receipts = Self { store, sharing, unconfirmed };
         let receiver = receipts.clone();
         handlers.register_raw(EDU_TYPE, move |origin, content| {
             let claimed = receiver.claimed_in(&origin, content)?;
@@ -123,28 +121,15 @@ impl Receipts {
         }
         let mut batch = Batch::default();
         batch.set_receipt(&receipt, None);
-        let servers = self.sharing.servers_in([room_id]);
-        if receipt.is_private || servers.is_empty() {
-            return Ok(self.store.commit(batch).await.map(drop)?);
+        self.store.commit(batch).await?;
+        if receipt.is_private {
+            return Ok(());
         }
 
-        let _turn = self.publishing.take((user.to_owned(), room_id.to_owned())).await;
-        let Receipt { user_id: user, thread, event_id, time, .. } = self.furthest(receipt).await?;
-        let subject = format!("{EDU_TYPE} {room_id} {}", thread.as_deref().unwrap_or_default());
-        let mut data = json!({ "ts": time });
-        thread.into_iter().for_each(|thread| data["thread_id"] = thread.into());
-        let read = json!({ user.as_str(): { "event_ids": [event_id], "data": data } });
-        let edu = Edu::new(EDU_TYPE, &json!({ room_id: { "m.read": read } }))?;
-        self.sharing.commit(batch, vec![News { user, subject, servers, edu }]).await
-    }
-
-    /// The public receipt that counts once `new` is saved. One that would move backwards must not
-    /// replace the EDU that still waits for a peer.
-    async fn furthest(&self, new: Receipt) -> Result<Receipt> {
-        let (user, room) = (new.user_id.clone(), new.room_id.clone());
-        let saved = self.store.read(move |store| store.receipts_in(&user, &room)).await?;
-        let old = saved.into_iter().find(|it| !it.is_private && it.thread == new.thread);
-        Ok(old.filter(|old| old.log_index > new.log_index).unwrap_or(new))
+        let mut data = json!({ "ts": receipt.time });
+        receipt.thread.into_iter().for_each(|thread| data["thread_id"] = thread.into());
+        let read = json!({ user: { "event_ids": [event], "data": data } });
+        self.sharing.send([room_id], EDU_TYPE, &json!({ room_id: { "m.read": read } }))
     }
 
     /// The well-formed receipts of `origin`'s own users. Only public receipts are federated, and none

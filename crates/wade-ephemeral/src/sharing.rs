@@ -2,24 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId};
+use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName, UserId};
 use serde::Serialize;
-use wade_edus::{Durable, Edu, EduQueue};
+use wade_edus::{Edu, EduQueue};
 use wade_graph::{Lookup, Membership, Slot};
 use wade_http::{MatrixError, Result};
 use wade_rooms::{Room, Rooms, Status, View};
-use wade_store::Batch;
 
 /// An EDU cannot be relayed, so beyond this many other servers it goes to none (ruling 12).
 const MAX_SERVERS: usize = 100;
-
-/// An EDU about one of our users, which replaces their last on the same subject.
-pub(crate) struct News {
-    pub user: OwnedUserId,
-    pub subject: String,
-    pub servers: BTreeSet<OwnedServerName>,
-    pub edu: Edu,
-}
 
 #[derive(Clone)]
 pub(crate) struct Sharing {
@@ -86,11 +77,7 @@ impl Sharing {
         edu_type: &str,
         content: &impl Serialize,
     ) -> Result<()> {
-        let servers = self.servers_in(rooms);
-        if !servers.is_empty() {
-            self.queue.send_once(servers, &Edu::new(edu_type, content)?);
-        }
-        Ok(())
+        self.send_to(self.servers_in(rooms), edu_type, content)
     }
 
     /// Those to which [`Self::send`] sends.
@@ -107,16 +94,16 @@ impl Sharing {
         servers
     }
 
-    /// Commits `batch`, and sends each of `news` until it is taken or replaced.
-    pub(crate) async fn commit(&self, batch: Batch, news: Vec<News>) -> Result<()> {
-        let mut edus = Vec::new();
-        for News { user, subject, servers, edu } in &news {
-            for destination in servers.iter().cloned() {
-                let subject = Some(format!("{subject} {user}"));
-                edus.push((&**user, Durable { destination, subject, edu: edu.clone() }));
-            }
+    pub(crate) fn send_to(
+        &self,
+        servers: BTreeSet<OwnedServerName>,
+        edu_type: &str,
+        content: &impl Serialize,
+    ) -> Result<()> {
+        if !servers.is_empty() {
+            self.queue.send_once(servers, &Edu::new(edu_type, content)?);
         }
-        Ok(self.queue.commit_for_each(batch, edus).await.map(drop)?)
+        Ok(())
     }
 }
 

@@ -1,19 +1,28 @@
-//! Saving presence, so that it outlasts a restart of this server or of a peer.
+//! Saving presence, so that it outlasts a restart.
 //!
 //! Devices are not saved, so a user of ours who does not sync again goes offline at the next check.
 
-use std::{mem, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    time::Duration,
+};
 
 use ruma::{
-    MilliSecondsSinceUnixEpoch, UserId, api::federation::transactions::edu::PresenceContent,
+    MilliSecondsSinceUnixEpoch, OwnedServerName, UserId,
+    api::federation::transactions::edu::{PresenceContent, PresenceUpdate},
 };
 use tokio::time::Instant;
-use wade_edus::Edu;
 use wade_http::Result;
 use wade_store::{Batch, Store, seen_users::SeenUser};
 
 use super::{EDU_TYPE, Entry, Presence, REMOTE_LIFETIME, Users};
-use crate::sharing::News;
+
+/// With the longest statuses, these still fit in an EDU.
+const UPDATES_PER_EDU: usize = 25;
+
+/// Updates, by the servers that are to be told.
+type News = BTreeMap<BTreeSet<OwnedServerName>, Vec<PresenceUpdate>>;
 
 impl Presence {
     /// Brings back those of the last run's users of whom this run has not heard.
@@ -52,7 +61,7 @@ impl Presence {
         Ok(())
     }
 
-    /// Commits every change so far, with the EDUs that tell of it, or leaves them for the next call.
+    /// Commits every change so far and then tells other servers, or leaves them for the next call.
     pub(super) async fn save(&self) -> Result<()> {
         let Self(shared) = self.clone();
         // In a task of its own, since the caller may be a request that is dropped.
@@ -60,16 +69,23 @@ impl Presence {
             let _turn = shared.saving.lock().await;
             let ((batch, news), unsaved) = {
                 let mut users = shared.users.lock();
-                (users.changes()?, mem::take(&mut users.unsaved))
+                (users.changes(), mem::take(&mut users.unsaved))
             };
             if unsaved.is_empty() {
                 return Ok(());
             }
-            shared.sharing.commit(batch, news).await.inspect_err(|_| {
+            shared.store.commit(batch).await.inspect_err(|_| {
                 for (user, servers) in unsaved {
                     shared.users.lock().unsaved.entry(user).or_default().extend(servers);
                 }
-            })
+            })?;
+            for (servers, updates) in news {
+                for some in updates.chunks(UPDATES_PER_EDU) {
+                    let edu = PresenceContent::new(some.into());
+                    shared.sharing.send_to(servers.clone(), EDU_TYPE, &edu)?;
+                }
+            }
+            Ok(())
         });
         wade_tasks::joined(saving).await
     }
@@ -83,8 +99,8 @@ impl Presence {
 }
 
 impl Users {
-    fn changes(&self) -> Result<(Batch, Vec<News>)> {
-        let (mut batch, mut news) = (Batch::default(), Vec::new());
+    fn changes(&self) -> (Batch, News) {
+        let (mut batch, mut news) = (Batch::default(), News::new());
         for (user, servers) in &self.unsaved {
             let Some(entry) = self.by_id.get(user) else {
                 batch.remove_seen_user(user);
@@ -98,12 +114,10 @@ impl Users {
                 exchanged: to_ms(entry.exchanged),
             });
             if !servers.is_empty() {
-                let edu = Edu::new(EDU_TYPE, &PresenceContent::new(vec![entry.update(user)]))?;
-                let (user, servers) = (user.clone(), servers.clone());
-                news.push(News { user, subject: EDU_TYPE.into(), servers, edu });
+                news.entry(servers.clone()).or_default().push(entry.update(user));
             }
         }
-        Ok((batch, news))
+        (batch, news)
     }
 }
 

@@ -323,6 +323,7 @@ fixed! { invites:
 }
 
 fixed! { encryption:
+    a_receipt_that_a_peer_defers_holds_up_no_room_key,
     a_lazy_client_that_returns_learns_of_every_changed_member,
     synapses_users_stop_encrypting_for_devices_that_were_logged_out,
     a_kicked_users_element_encrypts_for_the_right_members,
@@ -331,6 +332,7 @@ fixed! { encryption:
 }
 
 fixed! { clients:
+    a_user_with_full_push_rules_can_join_an_upgraded_room,
     a_repeated_join_does_not_mute_an_upgraded_room_again,
     a_preview_names_no_image_that_the_cache_has_dropped,
     presence_denies_no_shared_room_during_partial_state,
@@ -353,6 +355,13 @@ fixed! { clients:
     sliding_sync_gives_sticky_events_if_asked_later,
     a_new_login_under_an_old_device_id_loses_no_message,
     delayed_events_go_out_in_order_after_a_restart,
+}
+
+known_issues! { catching_up:
+    a_bad_item_holds_up_nothing_after_a_bridges_outage
+        => "the bridge lacks three good messages",
+    a_rejoin_shows_a_running_sync_no_old_ban
+        => "after the new invite, her sync had the room under",
 }
 
 fixed! { bridges:
