@@ -84,7 +84,7 @@ impl Successors {
         let mut pause = BACKOFF.first;
         while let Err(error) = self.carry_over(&user, &room).await {
             tracing::warn!(%room, %user, "{error}");
-            if !may_pass(&error) {
+            if !error.status().is_server_error() && error.status() != 429 {
                 return;
             }
             sleep(pause).await;
@@ -93,19 +93,13 @@ impl Successors {
     }
 
     /// To be called once `user` has entered the room. That stands, even if this fails, and a
-    /// repeated join does the rest. A setting that is refused for good stays behind.
+    /// repeated join does the rest.
     pub(super) async fn carry_over(&self, user: &UserId, new: &RoomId) -> Result<()> {
         let carried = async {
             let Some(old) = self.replaced_by(new, user).await? else { return Ok(()) };
             let tags = self.carry_tags(user, &old, new).await;
             let direct = self.carry_direct(user, &old, new).await;
-            let rules = self.carry_push_rules(user, &old, new).await;
-            for error in [rules, tags, direct].into_iter().filter_map(Result::err) {
-                if may_pass(&error) {
-                    return Err(error);
-                }
-                tracing::warn!(room = %new, %user, "a setting of the old room stays behind: {error}");
-            }
+            self.carry_push_rules(user, &old, new).await.and(tags).and(direct)?;
             let mut batch = Batch::default();
             batch.add_carried_settings(user, new);
             Ok(self.store.commit(batch).await.map(drop)?)
@@ -162,11 +156,6 @@ impl Successors {
         }
         push_rules.edit(user, |rules| Ok(_ = copy_rules(rules, old, new))).await
     }
-}
-
-/// Whether a repeat may succeed.
-fn may_pass(error: &MatrixError) -> bool {
-    error.status().is_server_error() || error.status() == 429
 }
 
 /// The room that `old`'s tombstone names, if one of our users is in it and it names `old` in turn.

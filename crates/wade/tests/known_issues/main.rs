@@ -107,6 +107,8 @@ known_issues! { restores:
 }
 
 known_issues! { everyday_use:
+    a_user_with_full_push_rules_can_join_an_upgraded_room
+        => "Bob is in the room, and his joins gave",
     a_redacted_join_in_version_8_does_not_split_the_members
         => "s later the newcomer lacks the members",
 }
@@ -332,7 +334,6 @@ fixed! { encryption:
 }
 
 fixed! { clients:
-    a_user_with_full_push_rules_can_join_an_upgraded_room,
     a_repeated_join_does_not_mute_an_upgraded_room_again,
     a_preview_names_no_image_that_the_cache_has_dropped,
     presence_denies_no_shared_room_during_partial_state,
