@@ -115,6 +115,8 @@ known_issues! { restores:
 }
 
 known_issues! { everyday_use:
+    a_user_with_full_push_rules_can_join_an_upgraded_room
+        => "Bob is in the room, and his joins gave",
     a_redacted_join_in_version_8_does_not_split_the_members
         => "s later the newcomer lacks the members",
 }
@@ -342,6 +344,7 @@ fixed! { invites:
 }
 
 fixed! { encryption:
+    a_receipt_that_a_peer_defers_holds_up_no_room_key,
     a_lazy_client_that_returns_learns_of_every_changed_member,
     synapses_users_stop_encrypting_for_devices_that_were_logged_out,
     a_kicked_users_element_encrypts_for_the_right_members,
@@ -372,6 +375,13 @@ fixed! { clients:
     sliding_sync_gives_sticky_events_if_asked_later,
     a_new_login_under_an_old_device_id_loses_no_message,
     delayed_events_go_out_in_order_after_a_restart,
+}
+
+known_issues! { catching_up:
+    a_bad_item_holds_up_nothing_after_a_bridges_outage
+        => "the bridge lacks three good messages",
+    a_rejoin_shows_a_running_sync_no_old_ban
+        => "after the new invite, her sync had the room under",
 }
 
 fixed! { bridges:
