@@ -11,7 +11,7 @@ Seeds 103 and 299 are leaks on a state that a peer lied about. In 299 a resident
 Its user speaks at once, and the banned server is sent the message 30 s before any other witness is asked. Seed 103 is not traced.
 
 **The fix.** Seed 134 [has one](a-told-state-kept-what-the-history-rejects.md).
-Seed 299 has none, though it passes on some builds. Its room is open, and messages [wait for the witnesses](a-newcomers-messages-went-to-all-who-were-listed.md) only in other rooms.
+Seed 299 has none, though it passes on some builds. A newcomer's messages [do not wait for the witnesses](a-newcomers-messages-went-to-all-who-were-listed.md).
 
 **The test.** `no_seed_breaks_a_promise` demands each failure of this build in its exact words.
 The story of 299 is `a_server_whose_ban_the_resident_hid_is_not_sent_our_own_users_messages_in_an_open_room`, which is expected to fail.

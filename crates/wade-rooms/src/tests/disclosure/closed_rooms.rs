@@ -3,7 +3,7 @@
 use ruma::{owned_server_name, server_name};
 use serde_json::json;
 
-use super::{LATE, ada_says, is_given, joined_through, partial_room, partial_room_through};
+use super::{LATE, ada_says, is_given, joined_partially, partial_room};
 use crate::{
     Arrival::Pushed,
     View,
@@ -29,7 +29,7 @@ fn a_server_that_joins_later_is_not_given_what_we_said_under_partial_state() {
         server.run();
         server.restart();
 
-        assert!(server.serves("hub", &secret));
+        assert!(server.serves("rogue", &secret));
         assert!(!is_given(&server, "later", &secret));
         server.resync(&model);
         assert!(is_given(&server, "later", &secret) && !server.serves("later", &secret));
@@ -42,7 +42,7 @@ fn a_member_of_a_closed_room_gets_the_ancestors_of_our_message_however_far_back_
     let mut model = room();
     model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
     model.add(member(FOUNDER, ADA, "invite"));
-    let (mut model, mut server) = joined_through("rogue", model);
+    let (mut model, mut server) = joined_partially(model);
     let (start, fork) = (model.order.len(), model.heads());
     for _ in 0..<&View>::MOST_READ + 10 {
         model.add(message(FOUNDER, "On"));
@@ -73,7 +73,7 @@ fn no_page_of_history_passes_over_a_message_that_only_full_state_can_decide_on()
         Some(""),
         json!({"history_visibility": "joined"}),
     ));
-    let (mut model, mut server) = joined_through("rogue", model);
+    let (mut model, mut server) = joined_partially(model);
     let (start, said) = (model.order.len(), model.add(message(FOUNDER, "For an omitted member")));
     follow(&mut server, &model, start);
     let must_ask_again = |server: &Server| {
@@ -90,7 +90,7 @@ fn no_page_of_history_passes_over_a_message_that_only_full_state_can_decide_on()
 
 #[test]
 fn under_partial_state_a_member_is_given_all_of_an_event_or_nothing() {
-    let (mut model, mut server) = partial_room_through("rogue");
+    let (mut model, mut server) = partial_room();
     let [said, set] = [message(FOUNDER, "For all members"), topic(FOUNDER, "Knitting")]
         .map(|draft| model.add(draft));
     server.push(&model, &said);
@@ -107,7 +107,7 @@ fn a_provisional_state_passes_on_a_message_of_a_closed_room_only_once_our_user_h
     let mut model = room();
     model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
     model.add(member(FOUNDER, ADA, "invite"));
-    let (mut model, mut server) = joined_through("rogue", model);
+    let (mut model, mut server) = joined_partially(model);
     let (start, hello) = (model.order.len(), model.add(message(FOUNDER, "Hello")));
     follow(&mut server, &model, start);
     assert!(!is_given(&server, "rogue", &hello));
@@ -138,7 +138,7 @@ fn a_server_that_joins_a_private_room_under_partial_state_is_owed_what_we_said_w
     let joined = json!({"history_visibility": "joined"});
     model.add(draft(FOUNDER, "m.room.history_visibility", Some(""), joined));
     model.add(member(FOUNDER, ADA, "invite"));
-    let (mut model, mut server) = joined_through("hub", model);
+    let (mut model, mut server) = joined_partially(model);
     let mut said = Vec::new();
     for membership in ["invite", "join", "leave", "invite", "join"] {
         let start = model.order.len();

@@ -27,36 +27,27 @@ const LATE: &str = "@late:later";
 
 /// Ada has joined a room whose history is for the joined only, and its resident has listed the servers.
 pub(super) fn partial_room() -> (Model, Server) {
-    partial_room_through("hub")
-}
-
-pub(super) fn partial_room_through(resident: &str) -> (Model, Server) {
     let mut model = room();
     let visibility = json!({"history_visibility": "joined"});
     model.add(draft(FOUNDER, "m.room.history_visibility", Some(""), visibility));
-    joined_through(resident, model)
+    joined_partially(model)
 }
 
-pub(super) fn joined_partially(model: Model) -> (Model, Server) {
-    joined_through("hub", model)
-}
-
-fn joined_through(resident: &str, mut model: Model) -> (Model, Server) {
+pub(super) fn joined_partially(mut model: Model) -> (Model, Server) {
     let join = model.add(member(ADA, ADA, "join"));
     let store = Store::new(Sqlite::in_memory().unwrap()).unwrap().within(Limits::TINY);
     let mut server = Server::new(&store, "newcomer", &model);
     let mut state = model[&join].before.clone();
     state.retain(|(kind, key), _| kind.to_string() != "m.room.member" || key == ADA);
     let state = server.make_state(&model, &state);
-    let hub = (resident != "hub").then(|| owned_server_name!("hub"));
     let members = Members::Omitted {
-        servers_in_room: hub.into_iter().chain([owned_server_name!("rogue")]).collect(),
+        servers_in_room: [owned_server_name!("rogue")].into(),
         unverified: [].into(),
         has_only_settings: false,
     };
     let join = model[&join].event.clone();
     let via = vec![owned_server_name!("linked")];
-    server.engine.join(join, resident.try_into().unwrap(), via, state, members).unwrap();
+    server.engine.join(join, owned_server_name!("hub"), via, state, members).unwrap();
     server.run();
     (model, server)
 }

@@ -3,9 +3,7 @@
 use ruma::{owned_server_name, server_name};
 use serde_json::json;
 
-use super::{
-    ada_says, is_given, is_sent, joined_partially, joined_through, partial_room, show_early,
-};
+use super::{ada_says, is_given, is_sent, joined_partially, partial_room, show_early};
 use crate::tests::{
     latecomers::{ADA, MALLORY, follow, room},
     model::{FOUNDER, draft, member, message, topic},
@@ -43,9 +41,7 @@ fn under_partial_state_shared_history_closes_to_a_server_that_seems_out() {
         let mut model = room();
         model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": rule})));
         model.add(member(FOUNDER, ADA, "invite"));
-        // A closed room gives nothing to any other than the resident.
-        let is_open = rule == "public";
-        let (mut model, mut server) = joined_through(if is_open { "hub" } else { "rogue" }, model);
+        let (mut model, mut server) = joined_partially(model);
         let start = model.order.len();
         let before = model.add(message(FOUNDER, "He is here"));
         model.add(member(FOUNDER, MALLORY, exit));
@@ -55,7 +51,7 @@ fn under_partial_state_shared_history_closes_to_a_server_that_seems_out() {
         model.add(message(FOUNDER, "Slow"));
         let early = model.add(message(FOUNDER, "Shown early"));
         server.push(&model, &early);
-        is_open.then(|| show_early(&mut server, &early, &early));
+        (rule == "public").then(|| show_early(&mut server, &early, &early));
         assert!(!is_given(&server, "rogue", &after) && !is_given(&server, "rogue", &early));
         assert_eq!([&after, &early].map(|it| is_sent(&server, "rogue", it)), [[false; 2]; 2]);
         assert!(server.serves("rogue", &before));

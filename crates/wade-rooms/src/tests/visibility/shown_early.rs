@@ -9,7 +9,7 @@ use crate::{
     Display, History,
     tests::{
         cases::Case,
-        disclosure::{is_given, joined_partially, partial_room_through, show_early},
+        disclosure::{is_given, joined_partially, partial_room, show_early},
         history_states::visibility,
         latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
         model::{FOUNDER, draft, member, message, reissued},
@@ -211,7 +211,7 @@ fn a_message_that_was_shown_early_before_a_rejoin_is_read_as_history_though_its_
 fn in_a_closed_room_a_message_passes_a_parent_that_lacks_only_an_auth_event_unless_a_ban_waits_too()
 {
     for is_banned in [false, true] {
-        let (mut model, mut server) = partial_room_through("rogue");
+        let (mut model, mut server) = partial_room();
         let start = model.order.len();
         model.add(message(FOUNDER, "Hello"));
         follow(&mut server, &model, start);

@@ -115,7 +115,8 @@ async fn live(world: &World, home: &mut Server) -> Memory {
         histories.insert(room.clone(), ada.history(room).await);
     }
     let login = login_of(&ada);
-    let since = ada.token_now().await;
+    // A lazy sync, since no other shows her the partial room.
+    let since = ada.sync(None).await["next_batch"].as_str().unwrap().to_owned();
     assert!(home.stop().await.success());
     Memory { login, since, own_room, joined_room, partial_room, answers, histories }
 }
