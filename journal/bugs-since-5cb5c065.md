@@ -264,3 +264,15 @@ Three runs of each build, by turns, with the `profiling` profile on an idle mach
 | peak memory | 176, 174, 179 MiB | 180, 181, 181 MiB |
 
 Full state may come a few seconds later. Which fix would cause that is not known. The third `lone-join` of `5cb5c065` broke `join`, with 3.12 s to converse.
+
+The later fixes, in the same way:
+
+| | `20db76e6` | `443c0752` |
+|---|---|---|
+| `lone-join`: time to speak | 1.71, 1.28, 1.32 s | 1.31, 1.67, 1.65 s |
+| time to converse | 2.68, 2.64, 2.52 s | 2.64, 2.35, 3.02 s |
+| full state | 25.6, 21.2, 23.6 s | 25.7, 26.2, 22.1 s |
+| `falls-behind`: time to return | 7.37, 7.26, 7.59 s | 7.45, 7.54, 7.71 s |
+| peak memory | 178, 181, 180 MiB | 185, 186, 187 MiB |
+
+Only the 6 MiB stand out from the spread. The 3.02 s broke `join`.
