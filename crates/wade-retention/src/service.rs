@@ -103,8 +103,11 @@ impl Service {
         if let Some(age) = self.policy.messages_for {
             self.expire_messages(age).await?;
         }
-        if self.erase_redacted().await? | self.sweep().await {
+        if self.erase_redacted().await? | self.sweep().await | self.store.has_more_to_reclaim() {
             self.store.read(Store::reclaim).await?;
+            if self.store.has_more_to_reclaim() {
+                tracing::debug!("a reader keeps erased content on the disk for now");
+            }
         }
         Ok(())
     }

@@ -51,7 +51,7 @@ impl<D: Database> Database for Guarded<D> {
         self.attempt(|database| database.make_room_to_delete(most))
     }
 
-    fn reclaim(&self) -> Result<()> {
+    fn reclaim(&self) -> Result<bool> {
         self.attempt(D::reclaim)
     }
 

@@ -44,8 +44,9 @@ pub trait Database: Send + Sync + 'static {
         Ok(0)
     }
 
-    /// Frees the space of rows that have been deleted or replaced. It may take long.
-    fn reclaim(&self) -> Result<()>;
+    /// Frees the space of rows that have been deleted or replaced. It may take long. Says false
+    /// if a reader has kept their bytes on the disk, so that it must be called again.
+    fn reclaim(&self) -> Result<bool>;
 
     /// How many rows, from one to `most`, the disk has room to delete in the next commit. If it is short of
     /// room, this first [reclaims](Self::reclaim) what earlier commits have deleted.

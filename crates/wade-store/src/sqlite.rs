@@ -178,7 +178,7 @@ impl Database for Sqlite {
         self.with_reader(|reader| space::bytes_beside(reader, tables))
     }
 
-    fn reclaim(&self) -> Result<()> {
+    fn reclaim(&self) -> Result<bool> {
         space::reclaim(&self.writer, self.path.as_deref())
     }
 

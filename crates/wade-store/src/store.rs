@@ -1,6 +1,14 @@
 //! The handle through which everything is read and written.
 
-use std::{num::NonZero, path::Path, sync::Arc, thread};
+use std::{
+    num::NonZero,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread,
+};
 
 use quick_cache::sync::Cache;
 use tokio::sync::{Semaphore, watch};
@@ -47,6 +55,7 @@ pub struct Store {
     limits: Limits,
     commits: Arc<Semaphore>,
     reads: Arc<ReadQueue>,
+    has_more_to_reclaim: Arc<AtomicBool>,
 }
 
 impl Store {
@@ -70,6 +79,8 @@ impl Store {
             hashes: Arc::new(Cache::new(HASHES_KEPT)),
             loss: Arc::default(),
             limits: Limits::SERVING,
+            // The last run may have ended first. PostgreSQL gets to it by itself.
+            has_more_to_reclaim: Arc::new(AtomicBool::new(!database.is_remote())),
             database,
             damage,
             runs: runs.into(),
@@ -158,7 +169,15 @@ impl Store {
 
     /// See [`Database::reclaim`].
     pub fn reclaim(&self) -> Result<()> {
-        self.database.reclaim()
+        self.has_more_to_reclaim.store(false, Ordering::Relaxed);
+        let is_done = self.database.reclaim();
+        self.has_more_to_reclaim.fetch_or(!matches!(is_done, Ok(true)), Ordering::Relaxed);
+        is_done.map(drop)
+    }
+
+    /// Whether a reader, an error or a crash may have cut [`Self::reclaim`] short.
+    pub fn has_more_to_reclaim(&self) -> bool {
+        self.has_more_to_reclaim.load(Ordering::Relaxed)
     }
 
     pub(crate) fn remembered<T>(&self, look: impl FnOnce(&Memory) -> T) -> Result<T> {

@@ -257,8 +257,8 @@ impl Database for ReadOnly {
         self.0.bytes_in_use()
     }
 
-    fn reclaim(&self) -> Result<()> {
-        Ok(())
+    fn reclaim(&self) -> Result<bool> {
+        Ok(true)
     }
 
     fn transaction(&self, _: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()> {
@@ -310,7 +310,7 @@ impl Database for Mounted {
         self.disk.database.bytes_in_use()
     }
 
-    fn reclaim(&self) -> Result<()> {
+    fn reclaim(&self) -> Result<bool> {
         self.disk.database.reclaim()
     }
 

@@ -32,7 +32,7 @@ impl Database for Counted {
         self.0.bytes_in_use()
     }
 
-    fn reclaim(&self) -> Result<()> {
+    fn reclaim(&self) -> Result<bool> {
         self.0.reclaim()
     }
 

@@ -29,7 +29,7 @@ impl Database for Disk {
         self.database.bytes_in_use()
     }
 
-    fn reclaim(&self) -> Result<()> {
+    fn reclaim(&self) -> Result<bool> {
         self.database.reclaim()
     }
 

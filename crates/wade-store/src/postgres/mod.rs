@@ -109,8 +109,8 @@ impl Database for Postgres {
         space::bytes_beside(&self.0.readers, tables)
     }
 
-    fn reclaim(&self) -> Result<()> {
-        space::reclaim(&self.0.readers)
+    fn reclaim(&self) -> Result<bool> {
+        space::reclaim(&self.0.readers).map(|()| true)
     }
 
     fn transaction(&self, work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()> {

@@ -94,7 +94,7 @@ mod tests {
                     fill(to, after, "d")
                 })?;
             }
-            database.reclaim()
+            database.reclaim().map(drop)
         };
         thread::scope(|scope| {
             let writer = scope.spawn(write);

@@ -42,7 +42,7 @@ pub(super) fn bytes_beside(connection: &Connection, tables: &[&str]) -> Result<u
 
 /// Deleted content is overwritten where its page stays in use. Free pages and the write-ahead log
 /// still have it, so both are cut off.
-pub(super) fn reclaim(writer: &Mutex<Connection>, file: Option<&Path>) -> Result<()> {
+pub(super) fn reclaim(writer: &Mutex<Connection>, file: Option<&Path>) -> Result<bool> {
     let (mut writer, mut free) = (writer.lock(), u64::MAX);
     while let left @ 1.. = free_pages(&writer)?
         && left < std::mem::replace(&mut free, left)
@@ -79,10 +79,12 @@ fn room_for(file: Option<&Path>, most: usize, bytes: u64) -> Result<usize> {
     Ok((disk.f_bavail * disk.f_frsize / bytes).max(1).min(most as u64) as usize)
 }
 
-fn cut_off_log(writer: &Connection) -> Result<()> {
+/// Says false if a reader is in the way.
+fn cut_off_log(writer: &Connection) -> Result<bool> {
     writer.busy_timeout(WAIT_FOR_READERS)?;
-    let outcome = writer.query_one("PRAGMA wal_checkpoint(TRUNCATE)", (), |_| Ok(()));
-    Ok(writer.busy_timeout(USUAL_WAIT).and(outcome)?)
+    let is_busy =
+        writer.query_one("PRAGMA wal_checkpoint(TRUNCATE)", (), |row| row.get::<_, bool>(0));
+    Ok(!writer.busy_timeout(USUAL_WAIT).and(is_busy)?)
 }
 
 fn free_pages(connection: &Connection) -> Result<u64> {

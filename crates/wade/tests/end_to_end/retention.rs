@@ -3,6 +3,7 @@
 use std::fs;
 
 use futures_util::{StreamExt, stream};
+use rusqlite::Connection;
 use serde_json::json;
 
 use crate::{
@@ -46,6 +47,23 @@ async fn redacted_content_is_erased_from_the_disk() {
     assert!(stores(&server, "zq-this-stays"));
     let shown = ada.event(&room, &escape(&short)).await.ok();
     assert_eq!(shown["unsigned"]["redacted_because"]["sender"], ada.id);
+}
+
+#[tokio::test]
+async fn what_is_erased_during_a_long_read_leaves_the_disk_after_it() {
+    let mut server = Server::new(&World::on_sqlite());
+    server.set("retention.redacted_for", "1s").start().await;
+    let (ada, room) = public_room(&server).await;
+    let secret = ada.say(&room, "zq-my-password").await;
+    let backup = Connection::open(server.data_dir().join("wade.sqlite")).unwrap();
+    backup.execute_batch("BEGIN").unwrap();
+    backup.query_one("SELECT count(*) FROM sqlite_schema", (), |_| Ok(())).unwrap();
+
+    ada.put(&format!("/rooms/{room}/redact/{}/1", escape(&secret)), json!({})).await.ok();
+    server.logs("a reader keeps erased content on the disk").await;
+    drop(backup);
+
+    forgets(&server, "zq-my-password").await;
 }
 
 #[tokio::test]
