@@ -30,9 +30,7 @@ use crate::{
     health::{READINESS_PATH, with_health},
     listener::Listener,
     settings::Settings,
-    standby_files,
-    storage::Storage,
-    uploads,
+    standby_files, uploads,
 };
 
 /// How often a standby tries a database that is away.
@@ -48,7 +46,7 @@ pub(crate) async fn stand_by(
     address: &Address,
     settings: &Settings,
     listeners: [&Listener; 2],
-) -> Result<Storage> {
+) -> Result<(DataDir, Postgres)> {
     let (media, mode) = (&settings.media, settings.registration.mode);
     let mut candidate = Candidate::new(address);
     let refusing = CancellationToken::new();
@@ -63,7 +61,7 @@ pub(crate) async fn stand_by(
         })
         .await?;
         match outcome {
-            Ok(Some(postgres)) => return Storage::on_postgres(folder, postgres),
+            Ok(Some(postgres)) => return Ok((folder, postgres)),
             Ok(None) => {
                 was_reachable = true;
                 if !has_files {
@@ -123,7 +121,7 @@ pub(crate) fn guard(api: Router, lease: Option<Lease>) -> Router {
 
 /// Waits until the lease is gone for good, which without one is never. If the database has lost
 /// commits, it also waits until the next active process is sure to know.
-pub(crate) async fn lost(lease: Option<&Lease>, store: &Store) {
+pub(crate) async fn lost(lease: Option<&Lease>, store: Option<&Store>) {
     match lease {
         Some(lease) => {
             lease.lost().await;

@@ -8,6 +8,7 @@ use ruma::ServerName;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use wade_http::Connections;
+use wade_store::postgres::Postgres;
 
 use crate::{
     assembly::{Assembled, assemble},
@@ -34,6 +35,25 @@ use crate::{
 const TIME_TO_NOTE_STOP: Duration = Duration::from_secs(1);
 
 pub(crate) async fn serve(settings: Settings) -> Result<()> {
+    let mut starting_on = None;
+    let outcome = start_and_serve(settings, &mut starting_on).await;
+    match starting_on.as_ref().map(Postgres::lease) {
+        Some(lease) if matches!(lease.confirm_at_once(), Err(wade_store::Error::NotActive)) => {
+            availability::lost(Some(&lease), None).await;
+            start_over()
+        }
+        _ => outcome,
+    }
+}
+
+/// All that this process remembers is out of date, and must not be used again.
+fn start_over() -> Result<()> {
+    tracing::warn!("this process has lost the right to write, and starts over");
+    Err(process::start_over()).context("cannot start over")
+}
+
+/// If the start fails after the lease was taken, `starting_on` is left with the database.
+async fn start_and_serve(settings: Settings, starting_on: &mut Option<Postgres>) -> Result<()> {
     let space = disk::Space::of(&settings)?;
     let mut stop_signal = pin!(process::stop_signal()?);
     let hangups = process::hangups()?;
@@ -53,7 +73,10 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
     let storage = match &settings.postgres {
         None => Storage::local(folder)?,
         Some(address) => tokio::select! {
-            storage = availability::stand_by(folder, address, &settings, [&clients, &peers]) => storage?,
+            active = availability::stand_by(folder, address, &settings, [&clients, &peers]) => {
+                let (folder, postgres) = active?;
+                Storage::on_postgres(folder, starting_on.insert(postgres).clone())?
+            }
             () = &mut stop_signal => return Ok(()),
         },
     };
@@ -90,6 +113,7 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
     let urls = [clients.url()?, peers.url()?];
     let announce = announce(&home.identity.server_name, urls, https.presented());
 
+    *starting_on = None;
     let stop = CancellationToken::new();
     let (.., outcome) = tokio::join!(
         stop.run_until_cancelled(monitor.activity.sample(&monitor.rooms)),
@@ -103,11 +127,7 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
                 () = stop_signal => Ok(()),
                 damage = home.store.damage() => Err(damage).with_context(|| home.storage.cannot_use()),
                 name = wade_tasks::failed_service() => Err(anyhow::anyhow!("the task \"{name}\" has panicked")),
-                () = availability::lost(lease.as_ref(), &home.store) => {
-                    // All that this process remembers is out of date, and must not be used again.
-                    tracing::warn!("this process has lost the right to write, and starts over");
-                    Err(process::start_over()).context("cannot start over")
-                }
+                () = availability::lost(lease.as_ref(), Some(&home.store)) => start_over(),
             };
             tracing::info!("stopping");
             stop.cancel();

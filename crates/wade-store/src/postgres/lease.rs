@@ -23,6 +23,7 @@ use super::{
 };
 use crate::{
     Error, Result, Succession,
+    runs::Run,
     value::{Row, params},
 };
 
@@ -78,6 +79,8 @@ pub struct Lease {
     address: Address,
     term: i64,
     succession: Succession,
+    /// The number that a run would have got when it was taken.
+    pub(super) taken_before_run: u64,
     /// The number of the last transaction known to have been committed.
     last_commit: Arc<AtomicI64>,
     state: Arc<watch::Sender<State>>,
@@ -96,6 +99,7 @@ impl Lease {
             address: link.address.clone(),
             term,
             succession,
+            taken_before_run: Run::new_number(),
             last_commit: Arc::default(),
             state: watch::Sender::new(state).into(),
         };

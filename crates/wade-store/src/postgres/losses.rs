@@ -46,15 +46,17 @@ pub(super) async fn report(link: &mut Link, run: u64) -> Result<()> {
 }
 
 impl Lease {
-    /// For a holder that has lost the lease. If this fails, call it again.
-    pub async fn report_lost_commits(&self, store: &Store) -> Result<()> {
+    /// For a holder that has lost the lease, with its store if it had opened that. If this fails, call it
+    /// again.
+    pub async fn report_lost_commits(&self, store: Option<&Store>) -> Result<()> {
         let mut link = Link::new(self.address());
         link.define(CREATE_TABLES).await?;
         let found = link.run(ARE_LOST, params![self.term(), self.last_commit()]).await?;
         if found.is_empty() {
             Ok(())
         } else {
-            report(&mut link, store.runs[store.runs.len() - 1].number).await
+            let run = store.and_then(|store| store.runs.last());
+            report(&mut link, run.map_or(self.taken_before_run, |run| run.number)).await
         }
     }
 }

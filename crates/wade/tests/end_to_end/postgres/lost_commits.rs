@@ -79,10 +79,40 @@ async fn a_standby_that_has_seen_the_lost_commits_goes_on_as_after_a_restore() {
     let mut scene = Scene::new().await;
     let mut standby = scene.active.second_process();
     standby.start_as_standby().await;
+    // Or it might take over while the script that loses the commits is still running.
+    standby.signal(Signal::STOP);
     scene.active.kill();
     scene.lose_commits();
+    standby.signal(Signal::CONT);
     is_ready_for_the(1, &standby).await;
     scene.is_as_after_a_restore(&standby).await;
+}
+
+#[tokio::test]
+async fn a_process_that_loses_the_lease_while_it_starts_stands_by_again() {
+    let mut scene = Scene::new().await;
+    scene.active.stop().await;
+    let (cluster, url) = scene.active.postgres().map(|(it, url)| (it, url.to_owned())).unwrap();
+    let locks = "FROM pg_locks WHERE relation = 'runs'::regclass";
+    let script = format!(
+        "BEGIN; LOCK TABLE runs;
+         DO $$ BEGIN
+             WHILE NOT EXISTS (SELECT {locks} AND mode = 'AccessShareLock' AND NOT granted)
+             LOOP PERFORM pg_sleep(0.05); END LOOP;
+         END $$;
+         UPDATE wade_lease SET term = term + 1; UPDATE wade_writer SET term = term + 1; COMMIT;"
+    );
+    let other_url = url.clone();
+    let takeover = std::thread::spawn(move || cluster.sql(&other_url, &script));
+    let held = format!("SELECT 1 {locks} AND mode = 'AccessExclusiveLock' AND granted");
+    let is_held = async || (!cluster.sql(&url, &held).unwrap().trim().is_empty()).then_some(());
+    eventually("a table that the start reads is locked", is_held).await;
+
+    scene.active.start().await;
+
+    takeover.join().unwrap().unwrap();
+    scene.active.logs("starts over").await;
+    scene.ada.say(&scene.room, "Next").await;
 }
 
 #[tokio::test]
