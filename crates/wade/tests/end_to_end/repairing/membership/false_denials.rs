@@ -92,9 +92,18 @@ async fn a_resident_without_power_over_our_user_cannot_make_them_leave() {
 
     resident.gate.forbid(&["/make_join/", "/state_ids/"]);
     is_denied(&resident, &home, &room, 20).await;
+}
 
+#[tokio::test]
+async fn a_resident_without_power_over_our_user_gains_nothing_by_ignoring_the_join() {
+    let world = World::new();
+    let (resident, home, room) = among_equals(&world, Speaks::PlainMatrix).await;
     templates_ignore_our_join(&resident, &home, &room).await;
+    resident.gate.forbid(&["/make_join/", "/state_ids/"]);
+    is_denied(&resident, &home, &room, 1).await;
+
     resident.gate.forbid(&["/state_ids/"]);
+
     is_denied(&resident, &home, &room, 20).await;
 }
 
