@@ -83,7 +83,8 @@ pub use self::{
     destinations::Destinations,
     engine::{
         Arrival, Authenticity, Backfilled, Credence, Gap, Giver, History, JoinTemplate, KeySearch,
-        LostParents, MemberBatch, Members, Placement, Reception, Removal, Stop, is_dummy,
+        LostParents, MemberBatch, Members, Placement, Reception, Removal, SendCondition, Stop,
+        is_dummy,
     },
     error::{Error, PolicyRefusal, Result},
     expiry::Sweep,

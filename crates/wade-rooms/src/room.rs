@@ -46,6 +46,8 @@ pub struct Room {
     lag: Lag,
     /// See [`Self::dated`].
     date: Option<MilliSecondsSinceUnixEpoch>,
+    /// See [`Self::provided`].
+    condition: Option<crate::SendCondition>,
 }
 
 impl Room {
@@ -67,6 +69,7 @@ impl Room {
             senders: SendersTurns::default(),
             lag,
             date: None,
+            condition: None,
         }
     }
 

@@ -28,8 +28,6 @@ use crate::{
 };
 
 const MAX_LIMIT: usize = 1000;
-/// What came before it is no absence, and may be millions of events.
-const FIRST_PARTICIPATION: u32 = 1;
 /// A filter may pass none of what arrives, and the client is owed an answer all the same.
 const MAX_BACKFILLS: usize = 3;
 /// Many clients take an empty page for the end. So one that cannot begin until the order of history is
@@ -275,15 +273,15 @@ impl Pager {
         Ok(read.await?)
     }
 
-    /// A page does not pass an absence from the room. Backfill fills that from its far end, so the user
-    /// gets empty pages until it is whole or lost.
+    /// A page does not pass an absence from the room, such as the time before our first join. Backfill
+    /// fills that from its far end, so the user gets empty pages until it is whole or lost.
     async fn page_forward(
         self: &Arc<Self>,
         remote: &Remote,
         range: Range<HistoryIndex>,
     ) -> Result<(HistoryPage, Order)> {
         // The range of a token from a sync has all history, of which only the later rows are wanted.
-        let mut passed = self.rows.start.participation().max(FIRST_PARTICIPATION);
+        let mut passed = self.rows.start.participation();
         let began = Instant::now();
         loop {
             let ahead = range.clone();

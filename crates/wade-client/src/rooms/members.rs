@@ -118,8 +118,8 @@ pub(crate) async fn kick(
     session: Session,
     kick::Request { room_id, user_id, reason, .. }: kick::Request,
 ) -> Result<kick::Response> {
-    let from = [Membership::Join, Membership::Invite, Membership::Knock];
-    memberships.remove(&room_id, &session.user_id, &user_id, &from, reason).await?;
+    let from = &[Membership::Join, Membership::Invite, Membership::Knock];
+    memberships.remove(&room_id, &session.user_id, &user_id, from, reason).await?;
     Ok(kick::Response::new())
 }
 

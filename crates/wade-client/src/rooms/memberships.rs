@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use wade_federation::{AUTHORISER, Leaving, Remote, unsettled_rooms_that_admit, vouch_for};
 use wade_graph::{Draft, Membership, Slot};
 use wade_http::{MatrixError, Result};
-use wade_rooms::{MembershipRecord, Room, Rooms, View};
+use wade_rooms::{MembershipRecord, Room, Rooms, SendCondition, View};
 use wade_store::{Batch, Store, accounts::Profile};
 use wade_tasks::{joined, spawn};
 
@@ -261,11 +261,12 @@ impl Memberships {
 
     pub(super) async fn forget(&self, id: &RoomId, user: &UserId) -> Result<()> {
         let Some(record) = self.record(id, user).await? else { return Ok(()) };
-        if !matches!(record.membership, Membership::Leave | Membership::Ban) {
-            return Err(MatrixError::bad_request(ErrorCode::Unknown, "Leave the room first"));
+        let mut is_out = matches!(record.membership, Membership::Leave | Membership::Ban);
+        if is_out && let Some(room) = self.rooms.get(id) {
+            is_out = room.record_forgetting(user.to_owned()).await?;
         }
-        if let Some(room) = self.rooms.get(id) {
-            room.record_departure(user.to_owned()).await?;
+        if !is_out {
+            return Err(MatrixError::bad_request(ErrorCode::Unknown, "Leave the room first"));
         }
         let mut batch = Batch::default();
         batch.forget_membership(user, id, record.position);
@@ -279,16 +280,12 @@ impl Memberships {
         id: &RoomId,
         sender: &UserId,
         target: &UserId,
-        from: &[Membership],
+        from: &'static [Membership],
         reason: Option<String>,
     ) -> Result<()> {
         let room = self.state_wait.find_joined(&self.rooms, id, sender).await?;
-        let entry = self.state_wait.member(&room, &self.remote, target).await?;
-        let current = entry.and_then(|entry| entry.membership).unwrap_or(Membership::Leave);
-        if !from.contains(&current) {
-            let why = format!("The user's membership is `{}`", current.as_str());
-            return Err(MatrixError::forbidden(why));
-        }
+        self.state_wait.member(&room, &self.remote, target).await?;
+        let room = room.provided(SendCondition::TargetIs(from));
         let content = texts([("reason", reason)]);
         let removal = Draft::membership(sender, target, Membership::Leave, content);
         self.state_wait.send(&room, removal, None).await.map(drop)

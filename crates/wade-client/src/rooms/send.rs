@@ -12,7 +12,7 @@ use wade_federation::Remote;
 use wade_graph::{AuthEvents, Draft, Graph, Membership, ServerAcl, Slot};
 use wade_http::{Incoming, MatrixError, Result};
 use wade_index::Indexer;
-use wade_rooms::{ClientTransaction, Room, Rooms, View};
+use wade_rooms::{ClientTransaction, Room, Rooms, SendCondition, View};
 
 use super::{
     Aliases, Invites, Memberships, Notices, StateWait, content_from, find, relations, texts,
@@ -168,16 +168,18 @@ pub(super) async fn send(
     mut draft: Draft,
     transaction: ClientTransaction,
 ) -> Result<OwnedEventId> {
-    if draft.kind == TimelineEventType::RoomRedaction {
-        // A repeat is answered even if its sender could no longer redact.
-        if let Some(id) = sent_under(room, transaction.clone()).await? {
-            return Ok(id);
-        }
-        draft = room.read(|view| check_redaction(view, &draft).map(|()| draft)).await?;
-        let asked = draft.clone();
-        if let Some(repeat) = room.read(move |view| repeat_before(view, asked)).await? {
-            state_wait.send(room, repeat, None).await?;
-        }
+    if draft.kind != TimelineEventType::RoomRedaction {
+        return state_wait.send(room, draft, Some(transaction)).await;
+    }
+    let room = &room.provided(SendCondition::MayRedact);
+    // A repeat is answered even if its sender could no longer redact.
+    if let Some(id) = sent_under(room, transaction.clone()).await? {
+        return Ok(id);
+    }
+    draft = room.read(|view| check_redaction(view, &draft).map(|()| draft)).await?;
+    let asked = draft.clone();
+    if let Some(repeat) = room.read(move |view| repeat_before(view, asked)).await? {
+        state_wait.send(room, repeat, None).await?;
     }
     state_wait.send(room, draft, Some(transaction)).await
 }
@@ -205,15 +207,14 @@ fn repeat_before(view: &View, draft: Draft) -> Result<Option<Draft>> {
     let Some(first) = view.find(target_of(&draft)?)? else { return Ok(None) };
     let first = view.shown(first)?.event;
     let Some(target) = first.redacts(version) else { return Ok(None) };
-    let repeat = Draft { content: texts([("redacts", Some(target.into()))]), ..draft };
+    let repeat = Draft { content: texts([("redacts", Some(target.into()))]), ..draft.clone() };
     let is_needed = !version.rules().redaction.content_field_redacts
         && first.content().get() != "{}"
         && view.is_for_clients(&first)?;
-    Ok((is_needed && check_redaction(view, &repeat).is_ok()).then_some(repeat))
+    let is_allowed = view.allows_redaction(&draft)? && view.allows_redaction(&repeat)?;
+    Ok((is_needed && is_allowed && check_redaction(view, &repeat).is_ok()).then_some(repeat))
 }
 
-/// Other servers apply any redaction of ours to any of our users' events, so only we can stop
-/// one of our users from redacting another.
 fn check_redaction(view: &View, draft: &Draft) -> Result<()> {
     let target = view.find(target_of(draft)?)?;
     // To most servers a redacted ACL allows nobody, so they would never take the event that replaces it.
@@ -223,12 +224,5 @@ fn check_redaction(view: &View, draft: &Draft) -> Result<()> {
             "A server ACL cannot be redacted. Set a new one instead",
         ));
     }
-    let is_own = target.is_some_and(|target| target.sender() == draft.sender);
-    let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
-    let powers = AuthEvents::select(view, view.status().state, &slots, &AuthEvents::default())?;
-    if is_own || powers.may_redact(view.version(), &draft.sender) {
-        Ok(())
-    } else {
-        Err(MatrixError::forbidden("You may redact only your own events"))
-    }
+    Ok(())
 }

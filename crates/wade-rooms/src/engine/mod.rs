@@ -84,6 +84,7 @@ pub use self::{
     partial_state::{forgery::Authenticity, gather::MemberBatch, join::Members},
     readers::lost_parents::LostParents,
     receive::{auth_substitutes::Credence, intake::Arrival, pending::KeySearch},
+    send::conditions::SendCondition,
     send::{merge::is_dummy, removals::Removal, stale_templates::JoinTemplate},
 };
 pub(crate) use self::{

@@ -73,8 +73,11 @@ impl Room {
         if let Some(made) = self.writer.call(move |engine| engine.made_by(copy.as_ref())).await? {
             return Ok(made);
         }
-        let now = self.clock();
-        let build = self.writer.call(move |engine| engine.build_for_policy_server(&draft, now()));
+        let (now, condition) = (self.clock(), self.condition);
+        let build = self.writer.call(move |engine| {
+            engine.check_condition(condition, &draft)?;
+            engine.build_for_policy_server(&draft, now())
+        });
         let event = self.with_policy_signature(build.await?).await?;
         self.writer.call(|engine| engine.send_screened(event, transaction)).await
     }

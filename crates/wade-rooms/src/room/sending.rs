@@ -11,7 +11,7 @@ use wade_store::{
 
 use super::Room;
 use crate::{
-    CatchingUp, Error, Result, blocking, dating,
+    CatchingUp, Error, Result, SendCondition, blocking, dating,
     engine::Engine,
     send_gate::{self, SendBlock},
 };
@@ -30,6 +30,11 @@ impl Room {
     /// instead of the present time. A bridge gives a message the time that it had on its own network.
     pub fn dated(self, date: Option<MilliSecondsSinceUnixEpoch>) -> Self {
         Self { date, ..self }
+    }
+
+    /// The same room, where [`Self::send`] through this handle is refused unless `condition` holds.
+    pub fn provided(&self, condition: SendCondition) -> Self {
+        Self { condition: Some(condition), ..self.clone() }
     }
 
     /// It is read in the writer, so that a room's events are dated in the order in which they are made.
@@ -52,12 +57,13 @@ impl Room {
         if self.has_policy() {
             return self.send_under_policy(draft, transaction).await;
         }
-        let now = self.clock();
+        let (now, condition) = (self.clock(), self.condition);
         let Some(transaction) = transaction.clone().filter(|_| self.cache.store.is_remote()) else {
-            return self
-                .writer
-                .call_favoured(move |engine| engine.send(&draft, transaction, now()))
-                .await;
+            let send = move |engine: &mut Engine| {
+                engine.check_condition(condition, &draft)?;
+                engine.send(&draft, transaction, now())
+            };
+            return self.writer.call_favoured(send).await;
         };
         let (claim, room) = (self.in_flight.claim(transaction).await, self.cache.number);
         let look_up = move |store: &Store| {
@@ -66,6 +72,7 @@ impl Room {
         let (claim, made) = self.cache.store.read(look_up).await?;
         // The claim is a part of the outcome, so it is dropped only after the commit.
         let send = move |engine: &mut Engine| {
+            engine.check_condition(condition, &draft)?;
             Ok((engine.send_unless(made, &draft, claim.transaction.clone(), now())?, claim))
         };
         Ok(self.writer.call_favoured(send).await?.0)
@@ -134,16 +141,26 @@ impl Room {
         }
     }
 
-    /// Records that `user` has turned the room down or forgotten it, without an event in its graph.
+    /// Records that `user` has turned the room down, without an event in its graph.
     /// If the room then turns out to count them in, they leave it.
     pub async fn record_departure(&self, user: OwnedUserId) -> Result<()> {
-        // No join that we have signed is dated later.
-        let (who, now) = (user.clone(), MilliSecondsSinceUnixEpoch::now());
+        let date = self.date_of_departure(user.clone()).await?;
+        self.update(move |engine| engine.record_departure(&user, date)).await
+    }
+
+    /// The same for a user who forgets the room. Says false, and does nothing, if they are in it.
+    pub async fn record_forgetting(&self, user: OwnedUserId) -> Result<bool> {
+        let date = self.date_of_departure(user.clone()).await?;
+        self.writer.call(move |engine| engine.record_forgetting(&user, date)).await
+    }
+
+    /// No join that we have signed is dated later.
+    async fn date_of_departure(&self, who: OwnedUserId) -> Result<MilliSecondsSinceUnixEpoch> {
+        let now = MilliSecondsSinceUnixEpoch::now();
         let date = self.read(move |view| {
             dating::from_outside(view.store(), Some((view, view.status())), view.id(), &who, now)
         });
-        let date = date.await?;
-        self.update(move |engine| engine.record_departure(&user, date)).await
+        date.await
     }
 
     /// Sends a dummy event that cites the heads, in the name of one of our members who may send.

@@ -100,6 +100,20 @@ impl Engine {
         self.departures.users.insert(user.to_owned(), departure);
     }
 
+    /// See [`crate::Room::record_forgetting`].
+    pub(crate) fn record_forgetting(
+        &mut self,
+        user: &UserId,
+        time: MilliSecondsSinceUnixEpoch,
+    ) -> Result<bool> {
+        let member = self.current.state().event(&self.buffer, Slot::member(user))?;
+        if let Some(join) = member.filter(|event| event.membership() == Some(Membership::Join)) {
+            return self.departures.has_ended(&self.buffer, &join);
+        }
+        self.record_departure(user, time);
+        Ok(true)
+    }
+
     /// We have just signed `event`.
     pub(crate) fn record_own_act(&mut self, event: &Event) {
         let user = event.sender();

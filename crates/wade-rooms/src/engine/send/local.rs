@@ -267,7 +267,7 @@ impl Engine {
 
     /// An event must not cite less than it should merely because we do not know of it. What a partial
     /// state has omitted, the resident may have confirmed since.
-    fn auth_events_in(&self, state: RoomState, slots: &[Slot]) -> Result<AuthEvents> {
+    pub(super) fn auth_events_in(&self, state: RoomState, slots: &[Slot]) -> Result<AuthEvents> {
         let event = |&slot| match state.lookup(&self.buffer, slot) {
             Ok(Lookup::Found(entry)) => Some(self.buffer.event(entry.event)),
             Ok(Lookup::Absent) => None,

@@ -1,6 +1,7 @@
 //! Our own users' events, and the servers to which they are owed.
 
 pub(super) mod announce;
+pub(super) mod conditions;
 pub(super) mod departures;
 pub(super) mod exits;
 pub(super) mod further_joins;

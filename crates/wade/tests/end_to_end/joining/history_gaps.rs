@@ -664,3 +664,24 @@ async fn a_first_page_has_history_though_three_servers_are_asked_for_it_in_vain(
 
     assert_eq!(texts(&page["chunk"], "/content/body"), ["Long ago"]);
 }
+
+#[tokio::test]
+async fn a_newcomers_scroll_forwards_begins_where_the_room_begins() {
+    let world = World::new();
+    let (hub, home) = tokio::join!(world.wade(), world.wade());
+    let ((ada, room), bob) = (public_room(&hub).await, home.user("bob").await);
+    let said = Vec::from_iter((0..200).map(|n| n.to_string()));
+    for text in &said {
+        ada.say(&room, text).await;
+    }
+    bob.join(&room, hub.name()).await;
+
+    let (mut read, mut from) = (Vec::new(), String::new());
+    loop {
+        let page = bob.get(&format!("/rooms/{room}/messages?dir=f&limit=30{from}")).await.ok();
+        read.extend(texts(&page["chunk"], "/content/body").iter().map(ToString::to_string));
+        let Some(end) = page["end"].as_str() else { break };
+        from = format!("&from={end}");
+    }
+    assert_eq!(read, said);
+}

@@ -7,6 +7,7 @@ mod history;
 mod long_member_lists;
 mod membership;
 mod order;
+mod races;
 mod sending;
 pub(crate) mod sticky;
 mod upgrades;

@@ -1,0 +1,73 @@
+//! What a request demands beyond the authorization rules. It is checked in the turn that signs the event.
+
+use std::sync::Arc;
+
+use ruma::{EventId, UserId, events::StateEventType};
+use wade_graph::{
+    AuthEvents, Draft, Event, Graph, Membership, RoomState, RoomVersion, Slot, Unauthorized,
+};
+
+use crate::{Error, Result, View, engine::Engine};
+
+#[derive(Clone, Copy)]
+pub enum SendCondition {
+    /// A kick and an unban make the same event, and neither must be mistaken for the other.
+    TargetIs(&'static [Membership]),
+    /// Other servers apply any redaction of ours to any of our users' events, so only we can stop one of
+    /// our users from redacting another.
+    MayRedact,
+}
+
+impl Engine {
+    pub(crate) fn check_condition(
+        &mut self,
+        condition: Option<SendCondition>,
+        draft: &Draft,
+    ) -> Result<()> {
+        let Some(condition) = condition else { return Ok(()) };
+        // An old state must not refuse it either.
+        self.ensure_may_sign(draft)?;
+        let objection = match condition {
+            SendCondition::TargetIs(allowed) => {
+                let member = self.auth_events_in(self.state(), draft.slot().as_slice())?;
+                let current = member.iter().find_map(|event| event.membership());
+                let current = current.unwrap_or(Membership::Leave);
+                (!allowed.contains(&current))
+                    .then(|| format!("The user's membership is `{}`", current.as_str()))
+            }
+            SendCondition::MayRedact => (!self.may_send_redaction(draft)?)
+                .then(|| "You may redact only your own events".to_owned()),
+        };
+        objection.map_or(Ok(()), |why| Err(Unauthorized(why).into()))
+    }
+
+    fn may_send_redaction(&mut self, draft: &Draft) -> Result<bool> {
+        let target = target_of(draft).map(|id| self.buffer.find(id)).transpose()?.flatten();
+        let target = target.map(|index| self.buffer.event(index)).transpose()?;
+        may_redact(&self.buffer, self.version, self.state(), &draft.sender, target)
+    }
+}
+
+impl View {
+    /// Whether [`SendCondition::MayRedact`] holds just now.
+    pub fn allows_redaction(&self, draft: &Draft) -> Result<bool> {
+        let target = target_of(draft).map(|id| self.find(id)).transpose()?.flatten();
+        may_redact(self, self.version(), self.status().state, &draft.sender, target)
+    }
+}
+
+fn target_of(redaction: &Draft) -> Option<&EventId> {
+    redaction.content.get("redacts")?.as_str()?.try_into().ok()
+}
+
+fn may_redact(
+    graph: &impl Graph<Error = Error>,
+    version: RoomVersion,
+    state: RoomState,
+    sender: &UserId,
+    target: Option<Arc<Event>>,
+) -> Result<bool> {
+    let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
+    let powers = AuthEvents::select(graph, state, &slots, &AuthEvents::default())?;
+    Ok(target.is_some_and(|it| it.sender() == sender) || powers.may_redact(version, sender))
+}
