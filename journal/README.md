@@ -26,6 +26,7 @@ is the machine's load average.
 - [Which process may write](right-to-write.md)
 - [Expiry makes a server a later joiner](retention.md)
 - [After an old or empty disk](lost-disks.md)
+- [The caveats in the operator's pages](operators-caveats.md)
 - [A resident is brought up to date before a rejoin](rejoining.md)
 - [A room is imported with Synapse's verdicts and states](importing-synapse.md)
 

@@ -6,6 +6,6 @@
 
 **The cause.** The ledger had demotions, but no promotions.
 
-**The fix.** It has both. A promotion is not redone if another run has made commits since the loss, since the name may be somebody else's by then.
+**The fix.** It has both. A promotion is not redone for an account that was created after it, since the name may be somebody else's by then.
 
 **The test.** The story `a_restore_demotes_no_admin_who_was_promoted_again`.

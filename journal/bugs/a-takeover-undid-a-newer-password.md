@@ -6,6 +6,6 @@
 
 **The cause.** Each lost entry was redone, whatever the database had committed since.
 
-**The fix.** An entry has the hash that it replaced. If another run has made commits since the loss, the password is set only over that hash. Other kinds of entry, such as locks, are still redone over newer changes.
+**The fix.** No entry is [redone over a newer one](a-takeover-redid-a-lock-over-a-newer-change.md).
 
 **The test.** The story `a_takeover_undoes_no_newer_password`.

@@ -250,8 +250,7 @@ impl Accounts {
     pub async fn password_change(&self, user_id: &UserId, password: String) -> Result<Batch> {
         let mut batch = Batch::default();
         let hash = self.passwords.hash(password).await?;
-        let old = self.find(user_id).await?.and_then(|account| account.password_hash);
-        batch.set_password_hash(user_id, hash, old);
+        batch.set_password_hash(user_id, hash);
         // A thief's would otherwise be sent up to a day after they have been locked out.
         batch.drop_events_scheduled_by(user_id);
         Ok(batch)

@@ -15,6 +15,6 @@ pub use self::{
     expiring::Expiring,
     openid::OpenIdTokens,
     registration_tokens::{RegistrationTokens, TokenLimits},
-    sessions::{Authenticated, NewSession, Sessions, Started, check_device_id},
+    sessions::{Authenticated, Logout, NewSession, Sessions, Started, check_device_id},
     tokens::{Tokens, hash as hash_token, random_word},
 };

@@ -95,7 +95,7 @@ impl RegistrationTokens {
         let (_changing, mut batch) = (self.changing.lock().await, Batch::default());
         let token = self.find(token).await?.filter(Self::is_valid);
         let token = token.ok_or_else(|| MatrixError::forbidden("That token is no longer valid"))?;
-        batch.set_registration_token(RegistrationToken { completed: token.completed + 1, ..token });
+        batch.set_uses_of_registration_token(&token.token, token.completed + 1);
         self.accounts.create_in(batch, user, password, Role::User).await
     }
 

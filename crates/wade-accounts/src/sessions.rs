@@ -236,12 +236,15 @@ impl Sessions {
     pub async fn refresh(&self, refresh_token: &str) -> Result<Tokens> {
         let used = hash(refresh_token);
         let owner = self.store.read(move |store| store.owner_of_refresh_token(used)).await?;
-        let Some((user, family)) = owner else { return Err(self.refusal(refresh_token).await?) };
+        let Some((user, device, family)) = owner else {
+            return Err(self.refusal(refresh_token).await?);
+        };
         let owner = user.clone();
         refuse_if_locked(self.store.read(move |store| store.is_locked(&owner)).await?)?;
         let (mut tokens, mut batch) =
             (Tokens::new(family, Some(self.token_lifetime)), Batch::default());
         batch.refresh_tokens(used, tokens.hashes());
+        batch.note_refresh(&user, &device);
         match self.commit(&user, batch).await {
             // Reading must go on.
             Err(error) if error.status() == StatusCode::INSUFFICIENT_STORAGE => {
@@ -290,14 +293,21 @@ impl Sessions {
         self.end_once(Batch::default(), user, &chosen).await
     }
 
-    /// [`Self::end`] in one commit with a change to the account, so that no crash leaves sessions
+    /// Logs the user out in one commit with a change to the account, so that no crash leaves sessions
     /// which the change should have ended.
     pub async fn end_with(
         &self,
-        change: Batch,
+        mut change: Batch,
         user: &UserId,
-        chosen: impl Fn(&DeviceId) -> bool,
+        logout: Option<Logout<'_>>,
     ) -> Result<()> {
+        let spared = match logout {
+            None => return self.commit(user, change).await,
+            Some(Logout::All) => None,
+            Some(Logout::AllBut(device)) => Some(device),
+        };
+        change.note_logout_everywhere(user, spared);
+        let chosen = |device: &DeviceId| Some(device) != spared;
         self.end_once(change, user, &chosen).await?;
         // Somebody may have logged in just before the change.
         self.end(user, chosen).await
@@ -324,6 +334,13 @@ impl Sessions {
         recent.forgotten += 1;
         outcome
     }
+}
+
+/// Which of a user's devices a change logs out.
+#[derive(Clone, Copy)]
+pub enum Logout<'a> {
+    All,
+    AllBut(&'a DeviceId),
 }
 
 /// Other servers cannot address an empty ID, and `*` stands for all of a user's devices.

@@ -2,10 +2,11 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
+    fs, io,
     path::{Path, PathBuf},
 };
 
+use encoding_rs_io::DecodeReaderBytes;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedServerName, serde::Base64};
 use serde::Deserialize;
@@ -242,10 +243,19 @@ fn files_in(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
 fn merged(files: &[PathBuf]) -> Result<Yaml> {
     let mut all = Map::new();
     for file in files {
-        let options = serde_saphyr::options! { duplicate_keys: DuplicateKeyPolicy::LastWins };
-        let settings: Option<Map<_, _>> =
-            serde_saphyr::from_str_with_options(&read(file)?, options).map_err(|error| {
-                Error::Refused(format!("cannot read {}: {error}", file.display()))
+        // An error would otherwise show the lines around it, and a secret may be among them.
+        let options = serde_saphyr::options! {
+            with_snippet: false,
+            duplicate_keys: DuplicateKeyPolicy::LastWins,
+        };
+        let text = read(file)?;
+        let settings: Option<Map<_, _>> = serde_saphyr::from_str_with_options(&text, options)
+            .map_err(|error| {
+                let odd = text.lines().position(|line| line.contains('\u{a0}'));
+                let hint = odd
+                    .map(|at| format!("; line {} has a no-break space", at + 1))
+                    .unwrap_or_default();
+                Error::Refused(format!("cannot read {}: {error}{hint}", file.display()))
             })?;
         all.extend(settings.unwrap_or_default());
     }
@@ -254,7 +264,10 @@ fn merged(files: &[PathBuf]) -> Result<Yaml> {
 }
 
 fn read(path: &Path) -> Result<String> {
-    fs::read_to_string(path).map_err(Error::file(path))
+    fs::File::open(path)
+        .map(DecodeReaderBytes::new)
+        .and_then(io::read_to_string)
+        .map_err(Error::file(path))
 }
 
 #[cfg(test)]
@@ -286,6 +299,23 @@ mod tests {
         }
         assert!(config_with("password_config: {pepper: salt}").takes_own_passwords);
         assert!(!config_with("password_config: {enabled: only_for_reauth}").takes_own_passwords);
+    }
+
+    #[test]
+    fn a_key_file_may_have_a_byte_order_mark() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, format!("\u{feff}ed25519 b_2 {}\r\n", "A".repeat(43))).unwrap();
+        let config =
+            config_with(&format!("signing_key: null\nsigning_key_path: {}", file.path().display()));
+        assert_eq!(config.signing_keys[0].1.key_id(), "ed25519:b_2");
+    }
+
+    #[test]
+    fn a_complaint_names_a_no_break_space_and_shows_no_secret() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, "server_name:\u{a0}a.test\nform_secret: hush\n").unwrap();
+        let complaint = merged(&[file.path().into()]).err().unwrap().to_string();
+        assert!(complaint.ends_with("line 1 has a no-break space") && !complaint.contains("hush"));
     }
 
     #[test]

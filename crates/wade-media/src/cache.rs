@@ -71,9 +71,9 @@ impl Cache {
         adding.await.map_err(MatrixError::internal)?
     }
 
-    /// Removes files, whether or not they are in the cache.
-    pub(crate) async fn remove(&self, records: &[MediaRecord]) -> Result<()> {
-        let (mut count, mut batch) = (self.used.lock().await, Batch::default());
+    /// Removes files, whether or not they are in the cache, in one commit with `batch`.
+    pub(crate) async fn remove(&self, records: &[MediaRecord], mut batch: Batch) -> Result<()> {
+        let mut count = self.used.lock().await;
         *count = None;
         records.iter().for_each(|record| batch.remove_media(&record.key));
         self.store.commit(batch).await?;

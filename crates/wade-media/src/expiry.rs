@@ -21,7 +21,7 @@ impl Media {
             if stale.is_empty() {
                 return Ok(());
             }
-            self.0.cache.remove(&stale).await?;
+            self.0.cache.remove(&stale, wade_store::Batch::default()).await?;
         }
     }
 }

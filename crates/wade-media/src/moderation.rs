@@ -34,7 +34,11 @@ impl Media {
     pub async fn delete(&self, uri: &MediaUri) -> Result<bool> {
         let key = uri.original();
         let records = self.0.store.read(move |store| store.media_variants(&key)).await?;
-        self.0.cache.remove(&records).await?;
+        let mut batch = Batch::default();
+        if uri.server_name() == self.server_name() && !records.is_empty() {
+            batch.note_deleted_upload(&uri.original());
+        }
+        self.0.cache.remove(&records, batch).await?;
         Ok(!records.is_empty())
     }
 }

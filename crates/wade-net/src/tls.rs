@@ -1,10 +1,12 @@
 //! Whose certificates we believe.
 
 use std::{
+    fs::File,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
 };
 
+use encoding_rs_io::DecodeReaderBytes;
 use rustls::{
     CertificateError, CipherSuite, ClientConfig, DigitallySignedStruct, Error, RootCertStore,
     SignatureScheme,
@@ -47,8 +49,9 @@ pub(crate) fn connector(extra_ca: &[PathBuf]) -> Result<TlsConnector, SetupError
 }
 
 fn add_authorities(roots: &mut RootCertStore, path: &Path) -> Result<(), String> {
-    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
+    let file = File::open(path).map_err(|error| error.to_string())?;
+    let certificates = CertificateDer::pem_reader_iter(DecodeReaderBytes::new(file))
+        .collect::<Result<Vec<_>, _>>()
         .map_err(|error| error.to_string())?;
     if certificates.is_empty() {
         return Err("the file holds no certificate".to_owned());

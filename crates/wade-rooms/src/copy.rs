@@ -73,6 +73,11 @@ impl RoomCopy {
         }
     }
 
+    #[cfg(test)]
+    pub(crate) fn engine(&mut self) -> &mut Engine {
+        self.copier.engine()
+    }
+
     pub fn find(&mut self, id: &EventId) -> Result<Option<Arc<Event>>> {
         self.copier.find(id)
     }

@@ -3,7 +3,7 @@
 use ruma::{OwnedMxcUri, OwnedServerName, OwnedUserId, ServerName, UserId};
 use serde::Serialize;
 
-use crate::{Batch, Result, Store, devices::TokenHash, ledger::Entry, value::params};
+use crate::{Batch, Result, Store, devices::TokenHash, ledger_entry::Entry, value::params};
 
 /// The sender of server notices, whose name nobody may take.
 pub const NOTICES_LOCALPART: &str = "_server";
@@ -168,8 +168,7 @@ impl Batch {
     }
 
     pub fn set_admin(&mut self, user: &UserId, is_admin: bool) {
-        let entry = if is_admin { Entry::Promoted } else { Entry::Demoted };
-        self.entries.push(entry(user.to_owned()));
+        self.entries.push(Entry::Admin(user.to_owned(), is_admin));
         let sql = "UPDATE accounts SET is_admin = ?2 WHERE user_id = ?1 AND is_deactivated = 0";
         self.push(sql, params![user, is_admin]);
     }
@@ -214,6 +213,7 @@ impl Batch {
 
     /// The batch ends in a conflict if the token is spent already.
     pub fn spend_admin_token(&mut self, token: TokenHash) {
+        self.entries.push(Entry::AdminTokenSpent(token.0));
         self.push("INSERT INTO spent_admin_tokens VALUES (?1)", params![&token.0[..]]);
     }
 
@@ -225,9 +225,8 @@ impl Batch {
         self.push("DELETE FROM new_users WHERE user_id = ?1", params![user]);
     }
 
-    /// The `old` one is only for the ledger.
-    pub fn set_password_hash(&mut self, user: &UserId, hash: String, old: Option<String>) {
-        self.entries.push(Entry::PasswordHash(user.to_owned(), hash.clone(), old));
+    pub fn set_password_hash(&mut self, user: &UserId, hash: String) {
+        self.entries.push(Entry::PasswordHash(user.to_owned(), Some(hash.clone())));
         let sql =
             "UPDATE accounts SET password_hash = ?2 WHERE user_id = ?1 AND is_deactivated = 0";
         self.push(sql, params![user, hash]);
@@ -236,6 +235,7 @@ impl Batch {
     /// Also removes the user's profile, and what they have stored for their own use.
     pub fn deactivate_account(&mut self, user: &UserId) {
         self.entries.push(Entry::Deactivated(user.to_owned()));
+        self.entries.push(Entry::PasswordHash(user.to_owned(), None));
         for sql in [
             "UPDATE accounts SET is_deactivated = 1, is_admin = 0, password_hash = NULL,
                 displayname = NULL, avatar_url = NULL

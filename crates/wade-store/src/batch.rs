@@ -5,7 +5,7 @@ use wade_graph::EventHash;
 use crate::{
     Result, StreamPosition, Transaction, Value,
     change_index::{Kind, Subject},
-    ledger::Entry,
+    ledger_entry::Entry,
     numbers::RoomNumber,
     tables::{Changes, Table},
 };

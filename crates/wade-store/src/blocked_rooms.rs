@@ -2,7 +2,7 @@
 
 use ruma::{OwnedUserId, RoomId, UserId};
 
-use crate::{Batch, Result, Store, value::params};
+use crate::{Batch, Result, Store, ledger_entry::Entry, value::params};
 
 impl Store {
     /// The admin who blocked the room, if it is blocked.
@@ -13,11 +13,13 @@ impl Store {
 
 impl Batch {
     pub fn block_room(&mut self, room: &RoomId, blocker: &UserId) {
+        self.entries.push(Entry::RoomBlocked(room.to_owned(), Some(blocker.to_owned())));
         let sql = "INSERT INTO blocked_rooms VALUES (?1, ?2) ON CONFLICT DO NOTHING";
         self.push(sql, params![room, blocker]);
     }
 
     pub fn unblock_room(&mut self, room: &RoomId) {
+        self.entries.push(Entry::RoomBlocked(room.to_owned(), None));
         self.push("DELETE FROM blocked_rooms WHERE room_id = ?1", params![room]);
     }
 }

@@ -124,7 +124,9 @@ impl Committer {
         self.recall(turn)?;
         batches.iter_mut().for_each(|batch| turn.touched.extend(batch.touched.drain(..)));
         let (mut outcomes, mut changes, mut written) = (Vec::new(), Changes::default(), None);
-        let mut entries = Vec::new();
+        let (ledger, mut lines) = (self.ledger.get(), Vec::new());
+        let take = |batch| ledger.map_or_else(Vec::new, |it| it.take_entries(batch));
+        let mut entries = Vec::from_iter(batches.iter_mut().map(take));
         self.database.transaction(&mut |transaction| {
             turn.unrecorded.map(|run| run.record(transaction)).transpose()?;
             let placed = Vec::from_iter(batches.drain(..).map(|batch| {
@@ -132,9 +134,11 @@ impl Committer {
                 (batch, turn.given)
             }));
             let ran = run_statements(&placed, transaction)?;
-            for ((mut batch, position), outcome) in placed.into_iter().zip(ran) {
+            for (((batch, position), outcome), entries) in
+                placed.into_iter().zip(ran).zip(&mut entries)
+            {
                 if outcome.is_ok() {
-                    entries.extend(batch.entries.drain(..).map(|entry| (position, entry)));
+                    lines.append(entries);
                     changes.extend(batch.into_changes(position));
                 }
                 outcomes.push(outcome.map(|()| position));
@@ -150,8 +154,8 @@ impl Committer {
         turn.unrecorded = None;
         self.durable.store(turn.given.0, Ordering::Release);
         self.change_index.record(turn.given, std::mem::take(&mut turn.touched));
-        if let Some(ledger) = self.ledger.get() {
-            ledger.append(entries);
+        if let Some(ledger) = ledger {
+            ledger.append(&lines);
         }
         Ok(outcomes)
     }

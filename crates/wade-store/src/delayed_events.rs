@@ -3,7 +3,7 @@
 use ruma::{DeviceId, EventId, OwnedRoomId, OwnedUserId, UserId};
 use serde_json::value::RawValue;
 
-use crate::{Batch, Result, Store, ledger::Entry, value::params};
+use crate::{Batch, Result, Store, ledger_entry::Entry, value::params};
 
 #[derive(Clone, Debug)]
 pub struct DelayedEvent {
@@ -164,7 +164,7 @@ impl Batch {
         );
     }
 
-    pub(crate) fn set_outcome(&mut self, delay_id: &str, outcome: String, now: u64) {
+    fn set_outcome(&mut self, delay_id: &str, outcome: String, now: u64) {
         let sql = "UPDATE delayed_events SET outcome = ?2, due = ?3 WHERE delay_id = ?1";
         self.push(sql, params![delay_id, outcome, now]);
     }

@@ -5,7 +5,7 @@ use ruma::{DeviceId, OwnedDeviceId, OwnedUserId, UserId};
 use crate::{
     Batch, Result, Store,
     change_index::Kind,
-    ledger::Entry,
+    ledger_entry::Entry,
     value::{column_type, params},
 };
 
@@ -124,8 +124,8 @@ impl Store {
     pub fn owner_of_refresh_token(
         &self,
         token: TokenHash,
-    ) -> Result<Option<(OwnedUserId, TokenFamily)>> {
-        let sql = "SELECT user_id, family FROM devices
+    ) -> Result<Option<(OwnedUserId, OwnedDeviceId, TokenFamily)>> {
+        let sql = "SELECT user_id, device_id, family FROM devices
                    WHERE refresh_hash = ?1 OR previous_refresh_hash = ?1";
         self.row(sql, params![token])
     }
@@ -228,6 +228,16 @@ impl Batch {
              WHERE refresh_hash = ?1 OR previous_refresh_hash = ?1",
             params![used, tokens.access, expiry, refresh],
         );
+    }
+
+    /// Keeps a restore from reviving the tokens that a refresh replaces.
+    pub fn note_refresh(&mut self, user: &UserId, device: &DeviceId) {
+        self.entries.push(Entry::Refreshed(user.to_owned(), device.to_owned()));
+    }
+
+    /// Has a restore end the sessions that only its backup has, too.
+    pub fn note_logout_everywhere(&mut self, user: &UserId, spared: Option<&DeviceId>) {
+        self.entries.push(Entry::LoggedOutEverywhere(user.to_owned(), spared.map(Into::into)));
     }
 
     /// Records that an access token was used, which ends the refresh token before it.

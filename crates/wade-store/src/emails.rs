@@ -3,7 +3,11 @@
 use ruma::{OwnedUserId, UserId};
 use unicase::UniCase;
 
-use crate::{Batch, Result, Store, value::params};
+use crate::{
+    Batch, Result, Store,
+    ledger_entry::{Digest, Entry},
+    value::params,
+};
 
 /// The form by which an address is known (Appendices, "3PID Types"). It may be another's mailbox, as
 /// `ada@strasse.example` is beside `ada@straße.example`, so no mail is sent to it.
@@ -40,6 +44,7 @@ impl Store {
 impl Batch {
     /// The batch ends in a conflict if somebody has the address.
     pub fn add_email(&mut self, user: &UserId, mailbox: &str, now: u64) {
+        self.entries.push(Entry::EmailAdded(user.to_owned(), Digest::of(&folded(mailbox))));
         let sql = "INSERT INTO emails VALUES (?1, ?2, ?3, ?4)";
         self.push(sql, params![folded(mailbox), user, now, mailbox]);
     }
@@ -59,6 +64,7 @@ impl Batch {
     }
 
     pub fn remove_email(&mut self, user: &UserId, address: &str) {
+        self.entries.push(Entry::EmailRemoved(user.to_owned(), Digest::of(&folded(address))));
         self.push("DELETE FROM emails WHERE address = ?1 AND user_id = ?2", params![address, user]);
     }
 }

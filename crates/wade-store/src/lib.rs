@@ -36,6 +36,7 @@ pub mod joins;
 mod keys;
 pub mod knocks;
 mod ledger;
+mod ledger_entry;
 pub mod log_index;
 mod lost_entries;
 pub mod media;

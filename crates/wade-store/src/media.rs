@@ -1,8 +1,8 @@
 //! What is known of each file in the media folder. Times are in milliseconds since 1970.
 
-use ruma::{OwnedServerName, OwnedUserId, UserId};
+use ruma::{OwnedServerName, OwnedUserId, ServerName, UserId};
 
-use crate::{Batch, Result, Store, value::params};
+use crate::{Batch, Result, Store, ledger_entry::Entry, value::params};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct MediaKey {
@@ -10,6 +10,12 @@ pub struct MediaKey {
     pub media_id: String,
     /// Empty for an original, and otherwise the name of a thumbnail's size.
     pub variant: String,
+}
+
+impl MediaKey {
+    pub(crate) fn original(server: &ServerName, id: &str) -> Self {
+        Self { server_name: server.to_owned(), media_id: id.to_owned(), variant: String::new() }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -178,7 +184,14 @@ impl Batch {
         );
     }
 
+    /// Keeps a restore from bringing it back.
+    pub fn note_deleted_upload(&mut self, key: &MediaKey) {
+        self.entries.push(Entry::UploadDeleted(key.server_name.clone(), key.media_id.clone()));
+    }
+
     pub fn set_quarantined(&mut self, key: &MediaKey, is_quarantined: bool) {
+        let MediaKey { server_name, media_id, .. } = key.clone();
+        self.entries.push(Entry::Quarantined(server_name, media_id, is_quarantined));
         let sql = match is_quarantined {
             true => "INSERT INTO quarantined_media VALUES (?1, ?2) ON CONFLICT DO NOTHING",
             false => "DELETE FROM quarantined_media WHERE server_name = ?1 AND media_id = ?2",

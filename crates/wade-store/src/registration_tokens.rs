@@ -1,6 +1,12 @@
 //! The registration tokens that admins have made.
 
-use crate::{Batch, Result, Store, value::params};
+use crate::{
+    Batch, Result, Store,
+    ledger_entry::{Digest, Entry},
+    value::params,
+};
+
+const REMOVE: &str = "DELETE FROM registration_tokens WHERE token = ?1";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RegistrationToken {
@@ -29,12 +35,21 @@ impl Store {
 impl Batch {
     pub fn set_registration_token(&mut self, token: RegistrationToken) {
         let RegistrationToken { token, uses_allowed, completed, expiry } = token;
-        self.remove_registration_token(&token);
+        self.entries.push(Entry::TokenLimited(Digest::of(&token), uses_allowed, expiry));
+        self.entries.push(Entry::TokenUsed(Digest::of(&token), completed));
+        self.push(REMOVE, params![&*token]);
         let sql = "INSERT INTO registration_tokens VALUES (?1, ?2, ?3, ?4)";
         self.push(sql, params![token, uses_allowed, completed, expiry]);
     }
 
+    pub fn set_uses_of_registration_token(&mut self, token: &str, completed: u64) {
+        self.entries.push(Entry::TokenUsed(Digest::of(token), completed));
+        let sql = "UPDATE registration_tokens SET completed = ?2 WHERE token = ?1";
+        self.push(sql, params![token, completed]);
+    }
+
     pub fn remove_registration_token(&mut self, token: &str) {
-        self.push("DELETE FROM registration_tokens WHERE token = ?1", params![token]);
+        self.entries.push(Entry::TokenRemoved(Digest::of(token)));
+        self.push(REMOVE, params![token]);
     }
 }

@@ -68,12 +68,6 @@ impl Store {
         Ok(self.runs.iter().any(|run| run.start > shared && noted.contains(&run.number)))
     }
 
-    /// Whether an earlier run has made commits since this database parted from the history that had `lost`.
-    pub(crate) fn has_run_without(&self, lost: Moment) -> bool {
-        let shared = self.last_position_before(self.loss_of(lost));
-        self.runs.iter().nth_back(1).is_some_and(|run| run.start > shared)
-    }
-
     /// Whether this database began empty in the place of one that was lost.
     pub(crate) fn began_as_a_restore(&self) -> Result<bool> {
         Ok(self.restored_runs()?.contains(&self.runs[0].number))

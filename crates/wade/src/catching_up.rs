@@ -21,7 +21,7 @@ pub(crate) async fn restored(settings: &Settings, backup: Option<&Path>) -> Resu
     }
     let home = Home::open(storage, &settings.server_name).await?;
     reconcile_keys(&home, backup).await?;
-    home.open_rooms().await?;
+    home.open_rooms(&settings.media).await?;
     println!("No event will be signed in a shared room until it has caught up with other servers");
     println!(
         "Other rooms wait for `federation.restored_wait_s`, in case a server has joined since"
@@ -32,7 +32,7 @@ pub(crate) async fn restored(settings: &Settings, backup: Option<&Path>) -> Resu
 /// `wade sign-anyway`, for one room or for all.
 pub(crate) async fn sign_anyway(settings: &Settings, room: Option<OwnedRoomId>) -> Result<()> {
     let home = Home::open_stopped(existing_storage(settings)?, &settings.server_name).await?;
-    let rooms = home.open_rooms().await?;
+    let rooms = home.open_rooms(&settings.media).await?;
     let chosen = match room {
         Some(id) => vec![rooms.get(&id).with_context(|| format!("there is no room {id}"))?],
         None => rooms.all(),

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail};
 use rustix::process::geteuid;
 use wade_store::Sqlite;
 
-use crate::secrets::key_version;
+use crate::{secrets::key_version, text_file};
 
 /// Says that the database has been put back to an earlier copy. The next start removes it.
 /// `wade restore` names its backup there, so that it can go on after an interruption.
@@ -69,7 +69,7 @@ impl DataDir {
         if !path.try_exists().with_context(cannot_read)? {
             self.create(name, |draft| Ok(fs::write(draft, generate() + "\n")?))?;
         }
-        let secret = fs::read_to_string(&path).with_context(cannot_read)?;
+        let secret = text_file::read(&path).with_context(cannot_read)?;
         if secret.trim().is_empty() {
             bail!("{} is empty", path.display());
         }
@@ -86,12 +86,12 @@ impl DataDir {
 
     /// What [`UNUSED_KEY_FILE`] says.
     pub(crate) fn unused_key_version(&self) -> Option<String> {
-        Some(fs::read_to_string(self.path.join(UNUSED_KEY_FILE)).ok()?.trim().to_owned())
+        Some(text_file::read(self.path.join(UNUSED_KEY_FILE)).ok()?.trim().to_owned())
     }
 
     /// Removes the secrets that `wade init` has made, for a server that turns out to have its own.
     pub(crate) fn discard_unused_secrets(&self) -> Result<()> {
-        let key = fs::read_to_string(self.path.join(SIGNING_KEY_FILE)).unwrap_or_default();
+        let key = text_file::read(self.path.join(SIGNING_KEY_FILE)).unwrap_or_default();
         if self.unused_key_version().is_some_and(|it| !it.is_empty() && it == key_version(&key)) {
             for name in [REGISTRATION_TOKEN_FILE, SIGNING_KEY_FILE, UNUSED_KEY_FILE] {
                 self.remove(name)?;

@@ -137,10 +137,8 @@ impl Home {
 
     /// If the database is known to be older than it was, this sees to it that no one-time key is handed
     /// out twice, that no session comes back, and that no room signs before it has caught up.
-    pub(crate) async fn open_rooms(&self) -> Result<Rooms> {
+    pub(crate) async fn open_rooms(&self, media: &wade_media::Settings) -> Result<Rooms> {
         let Self { identity, store, storage } = self;
-        let rooms = Rooms::open(store.clone(), identity.clone()).await;
-        let rooms = rooms.with_context(|| storage.cannot_use())?;
         let restored = storage.folder.path().join(RESTORED_FILE);
         let is_restored = restored.try_exists()?;
         let ledgers = ledger::readable(&storage.folder);
@@ -148,13 +146,22 @@ impl Home {
         if has_gone_back && !is_restored {
             tracing::error!("the database has lost commits, and is treated as a restored backup");
         }
-        if is_restored || has_gone_back || storage.has_lost_commits()? {
+        let is_new_loss = is_restored || has_gone_back || storage.has_lost_commits()?;
+        // Another process may have dealt with the loss, without what only these ledgers have.
+        let mut notes = ledgers.iter().filter_map(|it| LastCommit::in_ledger(it, store).read());
+        if is_new_loss || notes.any(|moment| !store.has_seen(moment)) {
+            self.redo_lost_entries(&ledgers, media).await?;
+        }
+        // Only now, since they remember who is erased.
+        let rooms = Rooms::open(store.clone(), identity.clone()).await;
+        let rooms = rooms.with_context(|| storage.cannot_use())?;
+        if is_new_loss {
             for room in rooms.all() {
                 room.begin_catching_up().await?;
             }
             // After the rooms, since the note says that the loss has been dealt with.
             let mut batch = Batch::default();
-            store.redo_lost_entries(&ledgers, &mut batch)?;
+            store.count_delays_afresh(&ledgers, &mut batch)?;
             batch.distrust_restored_keys();
             store.note_restore(&mut batch);
             store.commit(batch).await.with_context(|| storage.cannot_use())?;
@@ -166,5 +173,20 @@ impl Home {
             }
         }
         Ok(rooms)
+    }
+
+    async fn redo_lost_entries(
+        &self,
+        ledgers: &[PathBuf],
+        media: &wade_media::Settings,
+    ) -> Result<()> {
+        let mut batch = Batch::default();
+        let deleted = self.store.redo_lost_entries(ledgers, &mut batch)?;
+        self.store.commit(batch).await.with_context(|| self.storage.cannot_use())?;
+        for file in deleted {
+            // Unless a backup has brought it back, it is gone already.
+            fs::remove_file(wade_media::path_of(&media.folder, &file)).ok();
+        }
+        Ok(())
     }
 }

@@ -49,7 +49,7 @@ impl LastCommit {
         Ok(!has_it()? && !has_it()?)
     }
 
-    fn read(&self) -> Option<Moment> {
+    pub(crate) fn read(&self) -> Option<Moment> {
         let text = fs::read_to_string(&self.0).ok()?;
         let (position, run) = text.trim().split_once(' ')?;
         Some(Moment { position: StreamPosition(position.parse().ok()?), run: run.parse().ok()? })

@@ -36,6 +36,7 @@ mod serve;
 mod settings;
 mod standby_files;
 mod storage;
+mod text_file;
 mod tls;
 mod uploads;
 

@@ -1,6 +1,6 @@
 //! `wade rotate-key`, which gives a stopped server a new signing key, and restoring from before it.
 
-use std::{fs, path::Path};
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use ruma::{MilliSecondsSinceUnixEpoch, ServerName, serde::Base64};
@@ -14,6 +14,7 @@ use crate::{
     secrets::new_signing_key,
     settings::Settings,
     storage::Storage,
+    text_file,
 };
 
 pub(crate) async fn rotate_key(settings: &Settings) -> Result<()> {
@@ -119,6 +120,6 @@ pub(crate) async fn reconcile_keys(home: &Home, backup: Option<&Path>) -> Result
 }
 
 fn key_in(folder: &Path, server_name: &ServerName) -> Option<(Identity, String)> {
-    let text = fs::read_to_string(folder.join(SIGNING_KEY_FILE)).ok()?;
+    let text = text_file::read(folder.join(SIGNING_KEY_FILE)).ok()?;
     Some((Identity::parse(server_name, text.trim())?, text))
 }

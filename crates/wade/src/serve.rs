@@ -70,7 +70,8 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
     let ledger = ledger::writable(&home.storage.folder);
     lost_keys::follow_ledger(&mut home, &ledger).await?;
     let note_in_ledger = LastCommit::in_ledger(&ledger, &home.store);
-    let kept = home.store.read(|store| store.keep_ledger_in(ledger)).await;
+    let last_kept = note_in_ledger.read();
+    let kept = home.store.read(move |store| store.keep_ledger_in(ledger, last_kept)).await;
     kept.with_context(|| home.storage.cannot_use())?;
 
     let (peers_too, clients_too) =

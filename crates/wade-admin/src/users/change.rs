@@ -3,7 +3,7 @@
 use ruma::{OwnedUserId, UserId};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use wade_accounts::{Accounts, Role, Sessions};
+use wade_accounts::{Accounts, Logout, Role, Sessions};
 use wade_client::{Closing, Profiles};
 use wade_email::{Email, Emails};
 use wade_http::{Incoming, Json, MatrixError, Result};
@@ -149,7 +149,7 @@ async fn set_password(
     logout_devices: Option<bool>,
 ) -> Result<()> {
     let change = accounts.password_change(user, password).await?;
-    sessions.end_with(change, user, |_| logout_devices.unwrap_or(true)).await
+    sessions.end_with(change, user, logout_devices.unwrap_or(true).then_some(Logout::All)).await
 }
 
 fn deactivated() -> MatrixError {

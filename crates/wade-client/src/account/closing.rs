@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures_util::{StreamExt, stream};
 use ruma::{OwnedRoomId, OwnedUserId, UserId};
 use tokio::{sync::Notify, time::timeout};
-use wade_accounts::{Accounts, Sessions};
+use wade_accounts::{Accounts, Logout, Sessions};
 use wade_http::Result;
 use wade_rooms::Rooms;
 use wade_store::Store;
@@ -39,7 +39,7 @@ impl Closing {
         if erase {
             self.rooms.set_erased(user, true).await?;
         }
-        self.sessions.end_with(self.accounts.deactivation(user), user, |_| true).await?;
+        self.sessions.end_with(self.accounts.deactivation(user), user, Some(Logout::All)).await?;
         let (this, user) = (self.clone(), user.to_owned());
         let leaving = wade_tasks::spawn(async move {
             if this.leave_rooms_of(user).await.is_err() {

@@ -13,6 +13,7 @@ use ruma::{
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
+use wade_accounts::Logout;
 use wade_email::{Email, Emails, Holder, Purpose, Validation, Validations};
 use wade_http::{Incoming, Json, MatrixError, Result};
 use wade_limits::Address;
@@ -83,7 +84,7 @@ impl EmailLinks {
         accounts.require_active(&user).await?;
         let change = accounts.password_change(&user, password).await?;
         self.validations()?.spend(sid).then_some(()).ok_or_else(spent)?;
-        sessions.end_with(change, &user, |_| logs_out).await?;
+        sessions.end_with(change, &user, logs_out.then_some(Logout::All)).await?;
         tracing::info!(%user, "a password was reset by email");
         Ok(())
     }

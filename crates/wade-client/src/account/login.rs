@@ -24,7 +24,7 @@ use ruma::{
     serde::Raw,
 };
 use serde::Deserialize;
-use wade_accounts::{NewSession, Sessions, Started};
+use wade_accounts::{Logout, NewSession, Sessions, Started};
 use wade_http::{Anyone, Incoming, MatrixError, Result};
 use wade_limits::Address;
 use wade_sso::SingleSignOn;
@@ -156,7 +156,7 @@ pub(crate) async fn logout_all(
     session: Session,
     _: logout_all::Request,
 ) -> Result<logout_all::Response> {
-    sessions.end(&session.user_id, |_| true).await?;
+    sessions.end_with(wade_store::Batch::default(), &session.user_id, Some(Logout::All)).await?;
     Ok(logout_all::Response::new())
 }
 

@@ -7,7 +7,7 @@ use ruma::{
     },
     authentication::TokenType,
 };
-use wade_accounts::OpenIdTokens;
+use wade_accounts::{Logout, OpenIdTokens};
 use wade_http::Result;
 use wade_sso::Action;
 
@@ -34,7 +34,9 @@ pub(crate) async fn change_password(
     let Session { user_id, device_id, .. } = &session;
     let change = async {
         let change = accounts.password_change(user_id, new_password).await?;
-        sessions.end_with(change, user_id, |device| logout_devices && device != device_id).await?;
+        sessions
+            .end_with(change, user_id, logout_devices.then_some(Logout::AllBut(device_id)))
+            .await?;
         Ok(change_password::Response::new())
     };
     stage.guard(&session, Action::ChangePassword, auth, change).await

@@ -14,7 +14,7 @@ fn why_shut_out(config: &Config) -> String {
     let now = MilliSecondsSinceUnixEpoch::now().get();
     format!(
         "CASE WHEN u.is_guest <> 0 THEN 'a guest'
-            WHEN u.locked THEN 'locked' WHEN NOT u.approved THEN 'not approved'
+            WHEN NOT u.approved THEN 'not approved'
             WHEN {} AND EXISTS (SELECT 1 FROM account_validity v
                 WHERE v.user_id = u.name AND v.expiration_ts_ms <= {now}) THEN 'expired' END",
         config.expires_accounts
@@ -109,14 +109,23 @@ pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
 }
 
 fn accounts(steps: Steps<'_>) -> Result<()> {
-    type Row = (OwnedUserId, Option<String>, bool, bool, bool, bool, Option<String>);
+    type Row = (OwnedUserId, Option<String>, bool, bool, bool, bool, bool, Option<String>);
     let why = why_shut_out(steps.config);
     let sql = format!(
-        "SELECT name, password_hash, admin, deactivated, suspended, shadow_banned, {why}
+        "SELECT name, password_hash, admin, deactivated, suspended, shadow_banned, locked, {why}
          FROM users u ORDER BY name"
     );
     steps.copy("accounts", &sql, |row: Row, batch| {
-        let (user, hash, is_admin, is_deactivated, is_suspended, is_shadow_banned, shut_out) = row;
+        let (
+            user,
+            hash,
+            is_admin,
+            is_deactivated,
+            is_suspended,
+            is_shadow_banned,
+            is_locked,
+            shut_out,
+        ) = row;
         if user.server_name() != steps.config.server_name {
             return Err(Error::Refused(format!("the database is another server's: it has {user}")));
         }
@@ -138,6 +147,7 @@ fn accounts(steps: Steps<'_>) -> Result<()> {
             is_deactivated,
         };
         batch.add_account(&user, account, user.localpart());
+        batch.set_locked(&user, is_locked);
         batch.set_suspended(&user, is_suspended || is_shadow_banned);
         Ok(())
     })

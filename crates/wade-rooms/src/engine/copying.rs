@@ -323,3 +323,11 @@ impl Copier {
         engine.commit()
     }
 }
+
+#[cfg(test)]
+impl Engine {
+    /// A parent that seems to have a row opens no gap.
+    pub(crate) fn pretend_row(&mut self, event: EventIndex, row: Option<LogIndex>) {
+        self.buffer.amend(event, |meta| meta.log_index = row).unwrap();
+    }
+}

@@ -12,20 +12,38 @@ use super::{
     model::{FOUNDER, Model, identity, member, message, topic},
     random,
 };
-use crate::{Display, History, OutboxIndex, Placement, Reception, RoomCopy};
+use crate::{Display, History, LogIndex, OutboxIndex, Placement, Reception, RoomCopy};
 
 /// Copies the events for which `reception` gives one, and stores the other state events as outliers.
 fn copy(store: &Store, model: &Model, reception: impl Fn(usize) -> Option<Reception>) -> RoomCopy {
+    copy_overlooking(None, store, model, reception)
+}
+
+/// No gap is opened for the message with the number `overlooked`.
+fn copy_overlooking(
+    overlooked: Option<usize>,
+    store: &Store,
+    model: &Model,
+    reception: impl Fn(usize) -> Option<Reception>,
+) -> RoomCopy {
+    let mut pretended = None;
     let (us, id) = (Arc::new(identity(server_name!("hub"))), model.room_id.as_ref().unwrap());
     let mut room = RoomCopy::begin(store, us, id, model.oracle.version).unwrap();
     for (number, it) in model.order.iter().map(|id| &model[id]).enumerate() {
-        if reception(number).is_none() && it.event.state_key().is_none() {
+        if reception(number).is_none()
+            && it.event.state_key().is_none()
+            && overlooked != Some(number)
+        {
             continue;
         }
         let event = Unverified::of_stored(model.oracle.version, &it.event).unwrap();
         let verdict = if it.accepted { Verdict::Accepted } else { Verdict::Rejected };
         let (event, objection) = room.store(event, verdict).unwrap();
         assert!(objection.is_none());
+        if overlooked == Some(number) {
+            room.engine().pretend_row(event.index, Some(LogIndex::MIN));
+            pretended = Some(event.index);
+        }
         let Some(reception) = reception(number) else { continue };
         let entries = it.after.values().map(|id| room.find(id).unwrap().unwrap().entry().unwrap());
         let edits = Edits::from_iter(entries.map(|entry| (entry.slot, Some(entry))));
@@ -33,6 +51,9 @@ fn copy(store: &Store, model: &Model, reception: impl Fn(usize) -> Option<Recept
         let replaces = it.before.values().find(|id| model[*id].event.slot() == event.slot());
         let replaces = replaces.and_then(|id| room.find(id).unwrap()?.entry());
         room.append(&event, Placement { reception, state_after, replaces }).unwrap();
+    }
+    if let Some(event) = pretended {
+        room.engine().pretend_row(event, None);
     }
     room
 }
@@ -170,6 +191,22 @@ fn a_hole_behind_a_soft_failed_event_is_backfilled() {
 #[test]
 fn a_hole_that_the_other_server_had_begun_to_fill_is_backfilled() {
     assert_a_side_branch_is_backfilled(|_| Some(Reception::Backfilled), false);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a hole that an earlier import left is not sought")]
+fn a_hole_for_which_an_earlier_import_opened_no_gap_is_sought() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, (model, first)) = (reserved_store(&folder), room_with_messages(200));
+    let hole = first + 190..first + 193;
+    let reception = |number| live(number).filter(|_| !hole.contains(&number));
+    finish(copy_overlooking(Some(hole.end - 1), &store, &model, reception), &model);
+
+    let mut server = open(&store, &model);
+    server.run();
+    let is_sought =
+        server.view().gap(1).unwrap().is_some() || !server.engine.status().missing.is_empty();
+    assert!(is_sought, "known issue: a hole that an earlier import left is not sought");
 }
 
 #[test]

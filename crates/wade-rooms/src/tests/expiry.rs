@@ -219,6 +219,16 @@ fn our_message_stays_whole_until_it_has_been_delivered() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: replaced state stays beyond any budget")]
+fn a_topic_that_was_replaced_long_ago_expires() {
+    let (mut model, mut server) = room("watcher");
+    let [old, _] = ["Old", "New"].map(|text| server.hears(&mut model, topic(FOUNDER, text)));
+    server.hears_chat(&mut model, 60);
+    server.expire(0, NOTHING_OWED);
+    assert!(!server.has(&old), "known issue: replaced state stays beyond any budget");
+}
+
+#[test]
 fn an_event_that_cites_a_message_as_an_auth_event_stays_readable() {
     let (mut model, mut server) = room("watcher");
     let cited = server.hears(&mut model, message(FOUNDER, "Not a state event"));

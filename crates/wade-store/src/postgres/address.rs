@@ -1,7 +1,15 @@
 //! Where the database is, and how to connect to it safely.
 
-use std::{fmt, net::IpAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    fmt,
+    fs::File,
+    net::IpAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
+use encoding_rs_io::DecodeReaderBytes;
 use rustls::{
     ClientConfig, RootCertStore,
     pki_types::{CertificateDer, pem::PemObject},
@@ -23,6 +31,17 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Address {
     pub(super) config: Arc<Config>,
     pub(super) tls: MakeRustlsConnect,
+}
+
+fn certificates_in(
+    path: &Path,
+) -> Result<Vec<CertificateDer<'static>>, Box<dyn std::error::Error>> {
+    let text = DecodeReaderBytes::new(File::open(path)?);
+    let certificates: Vec<_> = CertificateDer::pem_reader_iter(text).collect::<Result<_, _>>()?;
+    if certificates.is_empty() {
+        return Err("the file holds no certificate".into());
+    }
+    Ok(certificates)
 }
 
 impl Address {
@@ -58,9 +77,7 @@ impl Address {
         }
         for path in extra_ca {
             let unreadable = |error| format!("cannot read {}: {error}", path.display());
-            let certificates: Result<Vec<_>, _> =
-                CertificateDer::pem_file_iter(path).and_then(Iterator::collect);
-            roots.add_parsable_certificates(certificates.map_err(unreadable)?);
+            roots.add_parsable_certificates(certificates_in(path).map_err(unreadable)?);
         }
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         let tls = ClientConfig::builder_with_provider(provider)

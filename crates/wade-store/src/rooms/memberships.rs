@@ -12,7 +12,7 @@ use super::Mark;
 use crate::{
     Batch, Result, Store, StreamPosition,
     change_index::Kind,
-    ledger::Entry,
+    ledger_entry::Entry,
     value::{Packed, column_type, params},
 };
 

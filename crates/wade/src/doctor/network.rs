@@ -1,7 +1,6 @@
 //! The checks that make requests, through the same code as the server's own.
 
 use std::{
-    fs,
     net::SocketAddr,
     sync::Arc,
     time::{Duration, SystemTime},
@@ -19,7 +18,7 @@ use wade_graph::Identity;
 use wade_net::{Limits, Transport, WebClient};
 
 use super::finding::Finding;
-use crate::{data_dir::SIGNING_KEY_FILE, health::READINESS_PATH, settings::Settings};
+use crate::{data_dir::SIGNING_KEY_FILE, health::READINESS_PATH, settings::Settings, text_file};
 
 const LIMITS: Limits = Limits { timeout: Duration::from_secs(15), max_bytes: 1 << 20 };
 /// Beyond this, users notice it in the times of their messages.
@@ -36,9 +35,9 @@ pub(super) struct Network<'a> {
 impl<'a> Network<'a> {
     pub(super) fn new(settings: &'a Settings) -> Result<Self> {
         let outgoing = settings.federation.outgoing.clone().allowing_any_address();
-        let key_file = fs::read_to_string(settings.data_dir.join(SIGNING_KEY_FILE)).ok();
-        let identity =
-            key_file.and_then(|file| wade_graph::Identity::parse(&settings.server_name, &file));
+        let key_file = text_file::read(settings.data_dir.join(SIGNING_KEY_FILE)).ok();
+        let identity = key_file
+            .and_then(|file| wade_graph::Identity::parse(&settings.server_name, file.trim()));
         // None of these requests is signed.
         let nobody =
             Identity::from_seed(settings.server_name.clone(), String::new(), &rand::random());

@@ -1,6 +1,6 @@
 //! Calling the running server's admin API as its operator.
 
-use std::{fmt, fs, net::SocketAddr, time::Duration};
+use std::{fmt, net::SocketAddr, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use http::{Method, Request, StatusCode, header::AUTHORIZATION};
@@ -9,7 +9,7 @@ use ruma::OwnedServerName;
 use serde_json::Value;
 use wade_net::{Limits, WebClient};
 
-use crate::{data_dir::OPERATOR_TOKEN_FILE, settings::Settings};
+use crate::{data_dir::OPERATOR_TOKEN_FILE, settings::Settings, text_file};
 
 /// Some requests read a room's whole history.
 const LIMITS: Limits = Limits { timeout: Duration::from_hours(1), max_bytes: 1 << 30 };
@@ -36,7 +36,7 @@ pub(super) struct Api {
 impl Api {
     pub(super) fn new(settings: &Settings) -> Result<Self> {
         let file = settings.data_dir.join(OPERATOR_TOKEN_FILE);
-        let token = fs::read_to_string(&file).with_context(|| {
+        let token = text_file::read(&file).with_context(|| {
             format!(
                 "cannot read {}; start the server, and run this as its user or as root",
                 file.display()

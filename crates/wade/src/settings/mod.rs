@@ -10,7 +10,7 @@ mod tests;
 
 use std::{
     collections::BTreeSet,
-    env, fs,
+    env,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     num::{NonZeroU16, NonZeroU32},
     path::{Path, PathBuf},
@@ -28,7 +28,7 @@ use wade_store::postgres;
 
 use self::{login::Login, source::Source};
 use crate::{
-    log,
+    log, text_file,
     tls::{
         acme::{self, Acme},
         files::Files,
@@ -381,7 +381,11 @@ fn read_secret(source: &mut Source, name: &'static str) -> Result<Option<String>
 }
 
 fn read_appservice(path: &Path) -> Result<wade_appservices::Registration> {
-    let read = || anyhow::Ok(wade_appservices::Registration::parse(&fs::read_to_string(path)?)?);
+    let read = || {
+        let text = text_file::read(path)?;
+        let registration = wade_appservices::Registration::parse(&text);
+        registration.map_err(|error| anyhow::anyhow!("{error}{}", text_file::hint(&text)))
+    };
     read().with_context(|| format!("cannot use the registration {}", path.display()))
 }
 

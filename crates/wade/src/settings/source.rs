@@ -2,13 +2,14 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, anyhow, bail};
 use serde::de::DeserializeOwned;
 use toml::{Table, Value};
+
+use crate::text_file;
 
 const VARIABLE_PREFIX: &str = "WADE_";
 
@@ -95,12 +96,11 @@ impl Source {
 }
 
 fn read_table(path: &Path) -> Result<Table> {
-    let text =
-        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let text = text_file::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     text.parse().map_err(|error: toml::de::Error| {
         let offset = error.span().map_or(0, |span| span.start);
         let line = 1 + text.bytes().take(offset).filter(|byte| *byte == b'\n').count();
-        anyhow!("{}, line {line}: {}", path.display(), error.message())
+        anyhow!("{}, line {line}: {}{}", path.display(), error.message(), text_file::hint(&text))
     })
 }
 

@@ -26,6 +26,12 @@ fn the_example_file_is_valid_with_every_line_switched_on() {
 }
 
 #[test]
+fn a_no_break_space_is_named_if_the_file_cannot_be_read() {
+    let complaint = complaint("log = 'info'\nserver_name =\u{a0}'a.test'", &[]);
+    assert!(complaint.ends_with("line 2 has a no-break space"), "{complaint}");
+}
+
+#[test]
 fn the_environment_overrides_the_file_with_values_of_any_type() {
     let environment = [
         ("WADE_CLIENT__LISTEN", "[::1]:9"),

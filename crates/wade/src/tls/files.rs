@@ -1,11 +1,12 @@
 //! A certificate that something else renews, in files.
 
-use std::{fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use tokio::{signal::unix::Signal, time::timeout};
 
 use super::{certificate::Certificate, presented::Presented};
+use crate::text_file;
 
 /// The files are read again rather than watched, since renewals move links and whole folders.
 const READ_EVERY: Duration = Duration::from_secs(10);
@@ -19,7 +20,9 @@ pub(crate) struct Files {
 impl Files {
     pub(crate) fn load(&self) -> Result<Certificate> {
         let read = |path: &PathBuf| {
-            fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+            text_file::read(path)
+                .map(String::into_bytes)
+                .with_context(|| format!("cannot read {}", path.display()))
         };
         Certificate::from_pem(&read(&self.certificates)?, &read(&self.key)?).with_context(|| {
             format!("cannot use {} with {}", self.certificates.display(), self.key.display())

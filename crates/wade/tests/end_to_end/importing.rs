@@ -209,6 +209,15 @@ async fn an_erased_users_messages_are_imported_for_those_who_were_there() {
 }
 
 #[tokio::test]
+async fn a_locked_account_is_imported_as_locked_and_keeps_its_sessions() {
+    let world = World::new();
+    let server =
+        after_synapse(&world, &world.folder("synapse"), "UPDATE users SET locked = TRUE").await;
+    let ada = server.client().with_token(ADAS_TOKEN);
+    ada.get("/joined_rooms").await.refused(401, "M_USER_LOCKED");
+}
+
+#[tokio::test]
 async fn delayed_events_and_profile_fields_are_imported() {
     let change = format!(
         r#"UPDATE profiles SET fields = '{{"m.tz":"Europe/Oslo"}}' WHERE user_id = 'ada';

@@ -105,11 +105,12 @@ known_issues! { backlogs:
         => "the first send waited for the backlog",
 }
 
+fixed! { ledgers:
+    a_second_restore_revives_no_session_from_before_a_new_password,
+    a_restore_revives_no_session_that_ended_before_a_takeover,
+}
+
 known_issues! { restores:
-    a_second_restore_revives_no_session_from_before_a_new_password
-        => "the thief's token works after the password was reset",
-    a_restore_revives_no_session_that_ended_before_a_takeover
-        => "the thief's token gives 200, and the old password 200",
     a_room_that_was_left_after_the_backup_stays_left_among_plain_peers
         => "Alice is joined again at home",
 }

@@ -138,3 +138,22 @@ async fn a_session_that_was_logged_out_stays_so_though_the_ledger_is_lost_too() 
     let answer = ada.get("/account/whoami").await;
     assert!(answer.status == 401, "known issue: a restore revives a session");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a restored room without a peer signs nothing")]
+async fn a_restored_room_that_has_lost_nothing_goes_on_though_its_peer_is_gone() {
+    let world = World::on_sqlite();
+    let (mut home, mut peer) = tokio::join!(world.wade(), world.wade());
+    let (ada, bob) = tokio::join!(home.user("ada"), peer.user("bob"));
+    let room = ada.create_public_room().await;
+    let join = format!("/join/{}?via={}", crate::harness::escape(&room), home.name());
+    bob.post(&join, json!({})).await.ok();
+    peer.kill();
+    let backup = back_up(&world, &home);
+    restore(&mut home, &backup);
+    home.set("rooms.partial_state_wait_s", 0).start().await;
+
+    let send = format!("/rooms/{room}/send/m.room.message/next");
+    let answer = ada.put(&send, json!({ "body": "Anyone there?" })).await;
+    assert!(answer.status != 503, "known issue: a restored room without a peer signs nothing");
+}

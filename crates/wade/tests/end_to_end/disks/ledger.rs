@@ -65,6 +65,24 @@ async fn the_latest_password_holds_whichever_backup_is_restored() {
     }
 }
 
+#[tokio::test]
+async fn an_old_data_folder_revives_no_token_that_a_refresh_has_replaced() {
+    let world = World::new();
+    let mut server = world.wade().await;
+    server.user("ada").await;
+    let mut login = proof("ada", PASSWORD);
+    login["refresh_token"] = json!(true);
+    let old = server.client().post("/login", login).await.ok();
+    let copy = copy_disk(&world, &mut server).await;
+    let refresh = json!({ "refresh_token": old["refresh_token"] });
+    server.client().post("/refresh", refresh.clone()).await.ok();
+
+    put_data_back(&copy, &mut server).await;
+    let thief = server.client().with_token(old["access_token"].as_str().unwrap());
+    thief.get("/account/whoami").await.refused(401, "M_UNKNOWN_TOKEN");
+    server.client().post("/refresh", refresh).await.refused(401, "M_UNKNOWN_TOKEN");
+}
+
 async fn empty_the_data_folder(server: &mut Server) {
     server.kill();
     let key = fs::read(server.data_dir().join("signing.key")).unwrap();

@@ -7,4 +7,5 @@ mod init;
 mod observing;
 mod starting;
 mod status;
+mod typed_files;
 mod upgrading;

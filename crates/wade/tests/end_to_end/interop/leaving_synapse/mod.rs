@@ -350,7 +350,7 @@ async fn what_synapse_has_taken_from_other_servers_and_from_admins_comes_over() 
         "INSERT INTO federation_inbound_events_staging
             VALUES ('{origin}', '{shared}', '{staged}', 1, '{json}', '{{}}');
          UPDATE users SET admin = 1 WHERE name = '{admin}';
-         UPDATE users SET locked = TRUE WHERE name LIKE '@bob:%';
+         UPDATE users SET approved = FALSE WHERE name LIKE '@bob:%';
          UPDATE local_media_repository SET quarantined_by = '{admin}';
          INSERT INTO blocked_rooms VALUES ('!blocked:example.org', '{admin}');
          INSERT INTO registration_tokens VALUES ('friends', 5, 0, 2, NULL);

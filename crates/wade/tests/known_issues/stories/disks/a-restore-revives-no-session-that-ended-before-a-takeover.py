@@ -1,9 +1,8 @@
 """docs/disks.md, The ledger: a restore undoes no logout and no new password, as long as the ledger is kept.
 
 After the dump, Ada changes her password through process A, which logs a thief out. B takes over. The dump is restored as docs/postgresql.md
-says, with `wade restored` for B. Both ledgers are whole, yet the thief's token and the old password work, even once A is active again.
+says, with `wade restored` for B. Neither the thief's token nor the old password may work.
 
-Cause: B's note of the restore makes `has_newly_lost` false for A's entries, which nobody has redone.
 CONTROL=1 has no takeover.
 """
 

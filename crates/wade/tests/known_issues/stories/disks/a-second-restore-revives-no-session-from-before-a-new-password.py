@@ -1,9 +1,8 @@
 """docs/disks.md, The ledger: a restore undoes no logout.
 
 A thief logs in between two backups. The operator restores the first, and resets Ada's password, which logs her out everywhere.
-Then the operator finds the later backup, and restores that. The new password holds, but the thief's token works.
+Then the operator finds the later backup, and restores that. The new password holds, and the thief's token must not work.
 
-Cause: a logout of all devices is noted as one `LoggedOut` for each device that the database has just then.
 CONTROL=1 leaves out the first restore.
 """
 

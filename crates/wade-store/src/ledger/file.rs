@@ -1,0 +1,62 @@
+//! A ledger's file, which has a line of JSON for each entry.
+
+use std::{
+    collections::HashSet,
+    fs::{self, File},
+    io::{self, BufRead, BufReader, Write},
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+};
+
+use super::{Entry, Line};
+use crate::{Error, Result};
+
+pub(crate) const EXTENSION: &str = "entries";
+
+/// The lines of all the files, oldest first.
+pub(crate) fn read_all(files: impl IntoIterator<Item = PathBuf>) -> Result<Vec<Line>> {
+    let mut lines = Vec::new();
+    for file in files {
+        let unreadable = |error| Error::Failed(format!("cannot read {}: {error}", file.display()));
+        lines.extend(read(&file).map_err(unreadable)?);
+    }
+    lines.sort_by_key(|&(number, _)| number);
+    Ok(lines)
+}
+
+fn read(file: &Path) -> io::Result<Vec<Line>> {
+    let mut lines = Vec::new();
+    if file.try_exists()? {
+        for line in BufReader::new(File::open(file)?).split(b'\n') {
+            lines.extend(serde_json::from_slice::<Line>(&line?));
+        }
+    }
+    Ok(lines)
+}
+
+/// Gives the file, which has yet to be synced.
+pub(crate) fn append(file: &Path, lines: &[Line]) -> io::Result<File> {
+    let mut text = Vec::new();
+    for line in lines {
+        // First, so that a line which a crash has torn spoils no other.
+        text.push(b'\n');
+        serde_json::to_writer(&mut text, line)?;
+    }
+    let mut file = File::options().append(true).create(true).mode(0o600).open(file)?;
+    file.write_all(&text)?;
+    Ok(file)
+}
+
+/// Drops all but each device's latest refresh. Gives the new size.
+pub(crate) fn compact(file: &Path) -> io::Result<u64> {
+    let (mut lines, mut seen) = (read(file)?, HashSet::new());
+    lines.sort_by_key(|&(number, _)| std::cmp::Reverse(number));
+    lines.retain(|(_, it)| !matches!(it, Entry::Refreshed(..)) || seen.insert(it.subject()));
+    lines.reverse();
+    let draft = file.with_added_extension("draft");
+    fs::remove_file(&draft).ok();
+    append(&draft, &lines)?.sync_all()?;
+    fs::rename(draft, file)?;
+    File::open(file.with_file_name("."))?.sync_all()?;
+    Ok(fs::metadata(file)?.len())
+}

@@ -1,0 +1,116 @@
+//! What a restore must not undo, noted outside the database: which names are taken, which rooms our users
+//! are in, and which sessions, passwords, rights and delayed events have ended.
+//!
+//! Each database has a file of its own in the ledger's folder. The database also keeps the latest entry on
+//! each subject. That tells whether an entry of the file is news to it, and lets a process that takes over
+//! copy what the others have noted.
+
+pub(crate) mod file;
+
+use std::{collections::HashSet, fs, io, path::PathBuf, sync::OnceLock};
+
+use parking_lot::Mutex;
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedUserId};
+
+use crate::{
+    Batch,
+    ledger_entry::Entry,
+    value::{Key, params},
+};
+
+const RESTARTS_REMEMBERED: usize = 10_000;
+const SMALLEST_TO_COMPACT: u64 = 1 << 20;
+
+/// An entry after its number. That is higher than any which the process knows of, whatever its clock says.
+/// It is at least the time in microseconds, which orders the entries of processes that knew nothing of each other.
+pub(crate) type Line = (u64, Entry);
+
+pub(crate) struct Ledger {
+    pub(crate) folder: PathBuf,
+    pub(crate) file: PathBuf,
+    last_number: Mutex<u64>,
+    /// The size at which the file is next compacted.
+    size_limit: Mutex<u64>,
+    /// It is read at the first need.
+    pub(crate) names: OnceLock<HashSet<OwnedUserId>>,
+    /// The delayed events whose restarts need not be noted again.
+    restarted: Mutex<HashSet<String>>,
+}
+
+impl Ledger {
+    pub(crate) fn new(folder: PathBuf, file: PathBuf, size: u64, last_number: u64) -> Self {
+        Self {
+            folder,
+            file,
+            last_number: last_number.into(),
+            size_limit: size.next_power_of_two().max(SMALLEST_TO_COMPACT).into(),
+            names: OnceLock::new(),
+            restarted: Mutex::default(),
+        }
+    }
+
+    /// Takes the entries of a batch that is about to be committed, and has it keep their copies.
+    pub(crate) fn take_entries(&self, batch: &mut Batch) -> Vec<Line> {
+        let mut lines = Vec::new();
+        for entry in std::mem::take(&mut batch.entries) {
+            if matches!(&entry, Entry::DelayedEventRestarted(id) if self.restarted.lock().contains(id))
+            {
+                continue;
+            }
+            let mut last = self.last_number.lock();
+            *last = (*last + 1).max(u64::from(MilliSecondsSinceUnixEpoch::now().get()) * 1000);
+            lines.push((*last, entry));
+        }
+        lines.iter().for_each(|line| batch.keep_copy_of(line));
+        lines
+    }
+
+    /// Returns once they are on disk.
+    pub(crate) fn append(&self, lines: &[Line]) {
+        for (_, entry) in lines {
+            if let Entry::DelayedEventRestarted(id) = entry {
+                let mut restarted = self.restarted.lock();
+                if restarted.len() >= RESTARTS_REMEMBERED {
+                    restarted.clear();
+                }
+                restarted.insert(id.clone());
+            }
+        }
+        self.write(lines, |file| {
+            file.sync_all()?;
+            let (size, mut limit) = (file.metadata()?.len(), self.size_limit.lock());
+            if size >= *limit {
+                let compacted = file::compact(&self.file);
+                *limit = SMALLEST_TO_COMPACT.max(2 * compacted.as_ref().unwrap_or(&size));
+                compacted?;
+            }
+            Ok(())
+        });
+    }
+
+    pub(crate) fn append_unsynced(&self, lines: &[Line]) {
+        self.write(lines, |_| Ok(()));
+    }
+
+    /// Their commit cannot be taken back, so a failure is only logged.
+    fn write(&self, lines: &[Line], finish: impl FnOnce(fs::File) -> io::Result<()>) {
+        if !lines.is_empty()
+            && let Err(error) = file::append(&self.file, lines).and_then(finish)
+        {
+            let file = self.file.display();
+            tracing::warn!("a restore could undo a change to an account: {file}: {error}");
+        }
+    }
+}
+
+impl Batch {
+    pub(crate) fn keep_copy_of(&mut self, line @ (number, entry): &Line) {
+        let Some(subject) = entry.subject() else { return };
+        let line = serde_json::to_string(line).expect("entries are plain data");
+        self.push_at_position(
+            "INSERT INTO ledger_entries VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT (subject, is_end)
+             DO UPDATE SET number = excluded.number, line = excluded.line, position = excluded.position",
+            params![Key(&subject), entry.is_end(), *number, line],
+        );
+    }
+}

@@ -1,0 +1,118 @@
+//! What the ledger notes.
+
+use ruma::{
+    DeviceId, OwnedDeviceId, OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, UserId,
+};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest as _, Sha256};
+
+/// Stands for a secret, or for an address that its owner may want forgotten.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Digest(String);
+
+impl Digest {
+    pub(crate) fn of(text: &str) -> Self {
+        Self(hex::encode(Sha256::digest(text)))
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Entry {
+    Created(OwnedUserId),
+    PasswordHash(OwnedUserId, Option<String>),
+    LoggedIn(OwnedUserId, OwnedDeviceId),
+    Refreshed(OwnedUserId, OwnedDeviceId),
+    LoggedOut(OwnedUserId, OwnedDeviceId),
+    /// With the device that was spared.
+    LoggedOutEverywhere(OwnedUserId, Option<OwnedDeviceId>),
+    Admin(OwnedUserId, bool),
+    Suspended(OwnedUserId, bool),
+    Locked(OwnedUserId, bool),
+    Erased(OwnedUserId, bool),
+    Deactivated(OwnedUserId),
+    Reactivated(OwnedUserId),
+    EmailAdded(OwnedUserId, Digest),
+    EmailRemoved(OwnedUserId, Digest),
+    /// A registration token, how often it may be used, and its expiry.
+    TokenLimited(Digest, Option<u64>, Option<u64>),
+    /// With how many accounts it has made.
+    TokenUsed(Digest, u64),
+    TokenRemoved(Digest),
+    AdminTokenSpent([u8; 32]),
+    /// With the admin, unless the block was lifted.
+    RoomBlocked(OwnedRoomId, Option<OwnedUserId>),
+    Quarantined(OwnedServerName, String, bool),
+    UploadDeleted(OwnedServerName, String),
+    DelayedEventsDropped(OwnedUserId),
+    /// A call does that every few seconds, so not every time is noted.
+    DelayedEventRestarted(String),
+    /// Its ID, its outcome and the time.
+    DelayedEventNotSent(String, String, u64),
+    /// With the user's join, unless they are out.
+    Membership(OwnedUserId, OwnedRoomId, Option<OwnedEventId>),
+    Peer(OwnedRoomId, OwnedServerName),
+}
+
+impl Entry {
+    /// A later entry on the same subject outdates this one. `None` if the database keeps no copy.
+    pub(crate) fn subject(&self) -> Option<String> {
+        Some(match self {
+            Self::Created(user) => creation_of(user),
+            Self::PasswordHash(user, _) => format!("password {user}"),
+            Self::LoggedIn(user, device) | Self::LoggedOut(user, device) => {
+                session_of(user, device)
+            }
+            Self::Refreshed(user, device) => format!("refresh {user} {device}"),
+            Self::LoggedOutEverywhere(user, _) => format!("sessions {user}"),
+            Self::Admin(user, _) => format!("admin {user}"),
+            Self::Suspended(user, _) => format!("suspension {user}"),
+            Self::Locked(user, _) => format!("lock {user}"),
+            Self::Erased(user, _) => format!("erasure {user}"),
+            Self::Deactivated(user) | Self::Reactivated(user) => format!("deactivation {user}"),
+            Self::EmailAdded(user, Digest(address)) | Self::EmailRemoved(user, Digest(address)) => {
+                format!("email {user} {address}")
+            }
+            Self::TokenLimited(Digest(token), ..) | Self::TokenRemoved(Digest(token)) => {
+                format!("token {token}")
+            }
+            Self::TokenUsed(Digest(token), _) => format!("uses {token}"),
+            Self::AdminTokenSpent(hash) => format!("spent {}", hex::encode(hash)),
+            Self::RoomBlocked(room, _) => format!("block {room}"),
+            Self::Quarantined(server, id, _) => format!("quarantine {server} {id}"),
+            Self::UploadDeleted(_, id) => format!("upload {id}"),
+            Self::DelayedEventsDropped(user) => format!("schedule {user}"),
+            Self::DelayedEventRestarted(id) => format!("restart {id}"),
+            Self::DelayedEventNotSent(id, ..) => format!("outcome {id}"),
+            Self::Membership(..) | Self::Peer(..) => return None,
+        })
+    }
+
+    /// The subjects on which a later entry outdates this one. A lost name may have been given to another.
+    pub(crate) fn outdated_by(&self) -> impl Iterator<Item = String> {
+        let other = match self {
+            Self::Refreshed(user, device) => Some(session_of(user, device)),
+            Self::PasswordHash(user, _)
+            | Self::Admin(user, _)
+            | Self::Suspended(user, _)
+            | Self::Locked(user, _)
+            | Self::Erased(user, _)
+            | Self::Deactivated(user)
+            | Self::Reactivated(user) => Some(creation_of(user)),
+            _ => None,
+        };
+        self.subject().into_iter().chain(other)
+    }
+
+    /// Whether it deletes what no later entry on its subject brings back.
+    pub(crate) fn is_end(&self) -> bool {
+        matches!(self, Self::LoggedOut(..) | Self::Deactivated(_))
+    }
+}
+
+fn creation_of(user: &UserId) -> String {
+    format!("creation {user}")
+}
+
+pub(crate) fn session_of(user: &UserId, device: &DeviceId) -> String {
+    format!("session {user} {device}")
+}

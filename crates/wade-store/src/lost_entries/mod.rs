@@ -1,0 +1,62 @@
+//! Keeping the [ledger](crate::ledger), and asking it what the database has lost.
+
+mod names_and_rooms;
+mod redo;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+pub use self::names_and_rooms::LostJoin;
+use crate::{
+    Moment, Result, Store,
+    ledger::{Ledger, Line, file},
+    ledger_entry::Entry,
+    value::params,
+};
+
+impl Store {
+    /// What all copies of this database have in common, and no other database has.
+    pub fn lineage(&self) -> u64 {
+        self.runs[0].number
+    }
+
+    fn ledger_file(&self, folder: &Path) -> PathBuf {
+        folder.join(format!("{}.{}", self.lineage(), file::EXTENSION))
+    }
+
+    /// From now on, each commit's entries are written to the ledger in `folder` before it returns.
+    /// First it is given those that other processes have made since it was `last_kept`.
+    pub fn keep_ledger_in(&self, folder: PathBuf, last_kept: Option<Moment>) -> Result<()> {
+        let file = self.ledger_file(&folder);
+        let size = fs::metadata(&file).map_or(0, |it| it.len());
+        let (since, known) = match last_kept.filter(|&it| size > 0 && self.has_seen(it)) {
+            Some(moment) => (moment.position.0, Vec::new()),
+            None => (0, file::read_all([file.clone()])?),
+        };
+        let sql = "SELECT line FROM ledger_entries WHERE position >= ?1";
+        let copies: Vec<String> = self.values(sql, params![since])?;
+        let mut missed =
+            Vec::<Line>::from_iter(copies.iter().flat_map(|it| serde_json::from_str(it)));
+        missed.retain(|line| known.binary_search_by_key(&line.0, |it| it.0).is_err());
+        if size == 0 {
+            let users = self.values("SELECT user_id FROM accounts", params![])?;
+            missed.extend(users.into_iter().map(|user| (0, Entry::Created(user))));
+        }
+        let stored: Option<Option<u64>> =
+            self.value("SELECT MAX(number) FROM ledger_entries", params![])?;
+        let last_number = stored.flatten().max(known.last().map(|it| it.0)).unwrap_or(0);
+        let ledger = Ledger::new(folder, file, size, last_number);
+        // A takeover must not wait for the disk.
+        ledger.append_unsynced(&missed);
+        self.committer.ledger.get_or_init(|| ledger);
+        Ok(())
+    }
+
+    pub fn keeps_a_ledger(&self) -> bool {
+        self.committer.ledger.get().is_some()
+    }
+}

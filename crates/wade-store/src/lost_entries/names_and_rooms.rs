@@ -1,0 +1,84 @@
+//! The names and rooms that the ledger has and the database has lost.
+
+use std::{collections::BTreeMap, fs};
+
+use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, ServerName, UserId};
+
+use crate::{
+    Batch, Result, Store,
+    ledger::{Ledger, file},
+    ledger_entry::Entry,
+};
+
+/// Of the peers that have been noted for a room, the latest are asked.
+const PEERS_ASKED: usize = 8;
+
+/// The last that the ledger knows of a user in a room, while the database lacks that room.
+pub struct LostJoin {
+    pub room: OwnedRoomId,
+    pub id: OwnedEventId,
+    pub peers: Vec<OwnedServerName>,
+}
+
+impl Ledger {
+    /// Oldest first. The others are those of every other database that the folder knows.
+    fn entries(&self, with_others: bool) -> Result<impl Iterator<Item = Entry>> {
+        let files = fs::read_dir(&self.folder).into_iter().flatten().flatten().map(|it| it.path());
+        let files = files.filter(|it| {
+            *it == self.file
+                || with_others && it.extension().is_some_and(|it| it == file::EXTENSION)
+        });
+        Ok(file::read_all(files)?.into_iter().map(|(_, entry)| entry))
+    }
+}
+
+impl Store {
+    /// For a user who has no account: whether the ledger knows of one that was lost.
+    pub fn has_lost_account(&self, user: &UserId) -> Result<bool> {
+        let Some(ledger) = self.committer.ledger.get() else { return Ok(false) };
+        if let Some(names) = ledger.names.get() {
+            return Ok(names.contains(user));
+        }
+        let names = ledger.entries(self.began_as_a_restore()?)?.filter_map(|entry| match entry {
+            Entry::Created(user) => Some(user),
+            _ => None,
+        });
+        Ok(ledger.names.get_or_init(|| names.collect()).contains(user))
+    }
+
+    pub fn lost_joins(&self) -> Result<Vec<LostJoin>> {
+        let Some(ledger) = self.committer.ledger.get() else { return Ok(Vec::new()) };
+        if self.time_since_restore()?.is_none() {
+            return Ok(Vec::new());
+        }
+        let (mut joins, mut peers) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+        for entry in ledger.entries(self.began_as_a_restore()?)? {
+            match entry {
+                Entry::Membership(user, room, join) => drop(joins.insert((user, room), join)),
+                Entry::Peer(room, peer) => {
+                    let peers = peers.entry(room).or_default();
+                    peers.retain(|it| *it != peer);
+                    peers.insert(0, peer);
+                    peers.truncate(PEERS_ASKED);
+                }
+                _ => {}
+            }
+        }
+        let mut lost = Vec::new();
+        for ((user, room), join) in joins {
+            if let Some((id, peers)) = join.zip(peers.get(&room).cloned())
+                && self.membership(&user, &room)?.is_none_or(|it| it.outside.is_some())
+            {
+                lost.push(LostJoin { room, id, peers });
+            }
+        }
+        Ok(lost)
+    }
+}
+
+impl Batch {
+    /// Notes a server that can be asked for the room, should the database lose it.
+    pub fn note_peer(&mut self, room: &RoomId, peer: &ServerName) {
+        self.entries.push(Entry::Peer(room.to_owned(), peer.to_owned()));
+    }
+}

@@ -1,0 +1,180 @@
+//! Doing again what the ledger has and the database lacks, unless a newer change has outdated it.
+
+use std::{
+    collections::{HashMap, HashSet},
+    path::PathBuf,
+};
+
+use ruma::{DeviceId, MilliSecondsSinceUnixEpoch, UserId};
+
+use crate::{
+    Batch, Result, Store, Value,
+    devices::TokenHash,
+    emails::folded,
+    ledger::{Line, file},
+    ledger_entry::{Digest, Entry, session_of},
+    media::MediaKey,
+    registration_tokens::RegistrationToken,
+    value::{Key, params},
+};
+
+/// The number of the latest entry on each subject.
+struct Latest(HashMap<String, u64>);
+
+impl Latest {
+    fn of(&self, subject: &str) -> u64 {
+        let Value::Text(key) = Key(subject).into() else { unreachable!("a key is text") };
+        self.0.get(&key).copied().unwrap_or(0)
+    }
+}
+
+struct Redo<'a> {
+    store: &'a Store,
+    batch: &'a mut Batch,
+    stored: Latest,
+    deleted_files: Vec<String>,
+}
+
+impl Store {
+    fn lines_in(&self, folders: &[PathBuf]) -> Result<Vec<Line>> {
+        file::read_all(folders.iter().filter(|it| it.is_dir()).map(|it| self.ledger_file(it)))
+    }
+
+    /// Adds to `batch` what the ledgers in `folders` have and the database lacks. Nothing is done twice.
+    /// Gives the files to remove from the media folder once that is committed.
+    pub fn redo_lost_entries(&self, folders: &[PathBuf], batch: &mut Batch) -> Result<Vec<String>> {
+        let sql = "SELECT subject, MAX(number) FROM ledger_entries GROUP BY subject";
+        let stored = Latest(self.rows(sql, params![])?.into_iter().collect());
+        let mut lines = self.lines_in(folders)?;
+        lines.dedup_by_key(|(number, _)| *number);
+        lines.retain(|(number, entry)| entry.outdated_by().all(|it| stored.of(&it) < *number));
+        let last = HashMap::<_, _>::from_iter(lines.iter().map(|(n, it)| (it.subject(), *n)));
+
+        let others = batch.entries.len();
+        let mut redo = Redo { store: self, batch, stored, deleted_files: Vec::new() };
+        for line @ (number, entry) in &lines {
+            // Each logout of all devices may spare another.
+            if entry.is_end()
+                || matches!(entry, Entry::LoggedOutEverywhere(..))
+                || last[&entry.subject()] == *number
+            {
+                redo.apply(line)?;
+                redo.batch.keep_copy_of(line);
+            }
+        }
+        // With new numbers they would outdate what another ledger has of later changes.
+        redo.batch.entries.truncate(others);
+        Ok(redo.deleted_files)
+    }
+
+    /// The last restarts of delayed events may be lost, and none may be sent early.
+    pub fn count_delays_afresh(&self, folders: &[PathBuf], batch: &mut Batch) -> Result<()> {
+        let restarted = self.lines_in(folders)?.into_iter().filter_map(|(_, entry)| match entry {
+            Entry::DelayedEventRestarted(id) => Some(id),
+            _ => None,
+        });
+        let restarted: HashSet<_> = restarted.collect();
+        let now = u64::from(MilliSecondsSinceUnixEpoch::now().get());
+        let sql = "SELECT delay_id, delay FROM delayed_events WHERE outcome IS NULL";
+        let scheduled: Vec<(String, u64)> = self.rows(sql, params![])?;
+        for (id, delay) in scheduled.into_iter().filter(|(id, _)| restarted.contains(id)) {
+            // `since` stays: the event may have been sent at any time after it.
+            let sql = "UPDATE delayed_events SET due = ?2 WHERE delay_id = ?1 AND outcome IS NULL";
+            batch.push(sql, params![id, now + delay]);
+        }
+        Ok(())
+    }
+
+    fn registration_token(&self, digest: &Digest) -> Result<Option<RegistrationToken>> {
+        Ok(self.registration_tokens()?.into_iter().find(|it| Digest::of(&it.token) == *digest))
+    }
+}
+
+impl Redo<'_> {
+    fn apply(&mut self, (number, entry): &Line) -> Result<()> {
+        let Self { store, batch, stored, deleted_files } = self;
+        match entry {
+            Entry::Created(_)
+            | Entry::PasswordHash(_, None)
+            | Entry::EmailAdded(..)
+            | Entry::DelayedEventRestarted(_)
+            | Entry::Membership(..)
+            | Entry::Peer(..) => {}
+            Entry::PasswordHash(user, Some(hash)) => batch.set_password_hash(user, hash.clone()),
+            Entry::LoggedIn(user, device) | Entry::Refreshed(user, device) => {
+                batch.end_tokens_of(user, device);
+            }
+            Entry::LoggedOut(user, device) => {
+                if store.token_family(user, device)?.is_some() {
+                    log_out(batch, user, device);
+                }
+            }
+            Entry::LoggedOutEverywhere(user, spared) => {
+                for id in store.devices(user)?.into_iter().map(|it| it.device_id) {
+                    if spared.as_ref() != Some(&id) && stored.of(&session_of(user, &id)) < *number {
+                        log_out(batch, user, &id);
+                    }
+                }
+            }
+            Entry::Admin(user, is_so) => batch.set_admin(user, *is_so),
+            Entry::Suspended(user, is_so) => batch.set_suspended(user, *is_so),
+            Entry::Locked(user, is_so) => batch.set_locked(user, *is_so),
+            Entry::Erased(user, is_so) => batch.set_erased(user, *is_so),
+            Entry::Deactivated(user) => batch.deactivate_account(user),
+            Entry::Reactivated(user) => batch.reactivate_account(user),
+            Entry::EmailRemoved(user, digest) => {
+                for (address, _) in store.emails_of(user)? {
+                    if Digest::of(&folded(&address)) == *digest {
+                        batch.remove_email(user, &address);
+                    }
+                }
+            }
+            Entry::TokenLimited(digest, uses, expiry) => {
+                if let Some(it) = store.registration_token(digest)? {
+                    let sql = "UPDATE registration_tokens SET uses_allowed = ?2, expiry = ?3 WHERE token = ?1";
+                    batch.push(sql, params![it.token, *uses, *expiry]);
+                }
+            }
+            Entry::TokenUsed(digest, uses) => {
+                if let Some(it) = store.registration_token(digest)? {
+                    batch.set_uses_of_registration_token(&it.token, it.completed.max(*uses));
+                }
+            }
+            Entry::TokenRemoved(digest) => {
+                if let Some(it) = store.registration_token(digest)? {
+                    batch.remove_registration_token(&it.token);
+                }
+            }
+            Entry::AdminTokenSpent(hash) => {
+                if !store.is_admin_token_spent(TokenHash(*hash))? {
+                    batch.spend_admin_token(TokenHash(*hash));
+                }
+            }
+            Entry::RoomBlocked(room, Some(admin)) => batch.block_room(room, admin),
+            Entry::RoomBlocked(room, None) => batch.unblock_room(room),
+            Entry::Quarantined(server, id, is_so) => {
+                batch.set_quarantined(&MediaKey::original(server, id), *is_so);
+            }
+            Entry::UploadDeleted(server, id) => {
+                for record in store.media_variants(&MediaKey::original(server, id))? {
+                    batch.remove_media(&record.key);
+                    deleted_files.push(record.file);
+                }
+            }
+            Entry::DelayedEventsDropped(user) => {
+                let sql = "DELETE FROM delayed_events WHERE user_id = ?1 AND outcome IS NULL AND since <= ?2";
+                batch.push(sql, params![&**user, number / 1000]);
+            }
+            Entry::DelayedEventNotSent(id, outcome, time) => {
+                let sql = "UPDATE delayed_events SET outcome = ?2, due = ?3 WHERE delay_id = ?1 AND outcome IS NULL";
+                batch.push(sql, params![&**id, &**outcome, *time]);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn log_out(batch: &mut Batch, user: &UserId, device: &DeviceId) {
+    batch.remove_device(user, device);
+    batch.change_device_list(user, Some(device));
+}
