@@ -69,7 +69,7 @@ impl Store {
     }
 
     /// Whether this database began empty in the place of one that was lost.
-    pub(crate) fn began_as_a_restore(&self) -> Result<bool> {
+    pub fn began_as_a_restore(&self) -> Result<bool> {
         Ok(self.restored_runs()?.contains(&self.runs[0].number))
     }
 

@@ -1,69 +1,155 @@
-//! Changes of the signing key that a restore has undone. The ledger lists the public half of each key
-//! that the server has run with, in order.
+//! Changes of the signing key that a restore or an empty disk has undone. The ledger lists the public half
+//! of each key that the server has run with, in order.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io::{self, Write},
+    os::unix::fs::OpenOptionsExt,
     path::Path,
     sync::Arc,
 };
 
 use anyhow::{Context, Result};
-use ruma::serde::Base64;
-use wade_graph::{Identity, VerifyKey};
+use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, serde::Base64};
+use wade_graph::VerifyKey;
 use wade_keys::ImportedKeys;
 use wade_store::Batch;
 
-use crate::{home::Home, rotate_key::rotate};
+use crate::{data_dir::RESTORED_FILE, home::Home, rotate_key::rotate};
+
+const EXTENSION: &str = "keys";
+
+struct Listed {
+    id: String,
+    key: VerifyKey,
+    /// The keys before it had been retired by then.
+    since: Timestamp,
+}
 
 /// Call it before anything is signed. If the key in use has been replaced before, it is replaced again,
 /// and its lost successors are retired, so that the events which they signed still verify.
-pub(crate) async fn follow_ledger(home: &mut Home, ledger: &Path) -> Result<()> {
-    let file = ledger.join(format!("{}.keys", home.store.lineage()));
-    let listed = match fs::read_to_string(&file) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
-        text => text.with_context(|| format!("cannot read {}", file.display()))?,
-    };
-    let in_use = line_of(&home.identity);
-    let mut known = ImportedKeys::stored(&home.identity.server_name, &home.store)?;
-    let others = listed.lines().filter(|&it| it != in_use).filter_map(parse);
-    let lost = Vec::from_iter(others.filter(|(id, _)| !known.has(id)));
+pub(crate) async fn follow_ledger(
+    home: &mut Home,
+    ledger: &Path,
+    old_keys: &BTreeMap<String, Base64>,
+) -> Result<()> {
+    let file = ledger.join(format!("{}.{EXTENSION}", home.store.lineage()));
+    inherit_ledgers(home, ledger, &file, old_keys)?;
+    let (listed, old) = (read(&file)?, home.identity.clone());
+    let known = ImportedKeys::stored(&old.server_name, &home.store)?;
+    let is_old = |it: &Listed| it.id == old.key_id() && it.key == old.verify_key();
     // The key in use may be older than the ledger.
-    let last = listed.lines().last().and_then(parse);
-    let has_lost_successor =
-        known.has(&home.identity.key_id()) && last.is_some_and(|(id, _)| !known.has(&id));
-    if !lost.is_empty() {
-        for (id, key) in lost {
-            known.add_retired(id, key, home.store.latest_date()?);
-        }
-        let mut batch = Batch::default();
-        known.save(&mut batch);
-        home.store.commit(batch).await.with_context(|| home.storage.cannot_use())?;
-    }
-    if listed.lines().last() == Some(&in_use) {
-        return Ok(());
-    }
-    if has_lost_successor || listed.lines().any(|it| it == in_use) {
-        let old = home.identity.key_id();
+    let successor = listed.last().filter(|last| {
+        !is_old(last)
+            && (listed.iter().any(is_old) || known.has(&old.key_id()) && !known.has(&last.id))
+    });
+    if successor.is_some() {
+        let old = old.key_id();
         tracing::warn!(
             "the key {old} was retired after this copy was made, so a new one takes over"
         );
         home.identity = Arc::new(rotate(home).await?);
     }
-    // A takeover must not wait for a sync, nor a start for room on the disk. The next start tries again.
-    let line = format!("\n{}", line_of(&home.identity));
-    let opened = File::options().append(true).create(true).open(&file);
-    if let Err(error) = opened.and_then(|mut it| it.write_all(line.as_bytes())) {
-        tracing::warn!("cannot write {}: {error}", file.display());
+
+    let (id, key) = (home.identity.key_id(), home.identity.verify_key());
+    let mut known = ImportedKeys::stored(&old.server_name, &home.store)?;
+    let mut has_changed =
+        successor.is_some_and(|it| known.backdate_retirement(&old.key_id(), it.since));
+    for (nth, it) in listed.iter().enumerate().filter(|(_, it)| it.id != id) {
+        if !known.has(&it.id) {
+            known.add_retired(it.id.clone(), it.key, home.store.latest_date()?);
+            has_changed = true;
+        }
+        has_changed |=
+            listed.get(nth + 1).is_some_and(|next| known.backdate_retirement(&it.id, next.since));
+    }
+    if has_changed {
+        let mut batch = Batch::default();
+        known.save(&mut batch);
+        home.store.commit(batch).await.with_context(|| home.storage.cannot_use())?;
+    }
+    if listed.last().is_none_or(|last| last.id != id || last.key != key) {
+        let known = ImportedKeys::stored(&old.server_name, &home.store)?;
+        let now = home.store.latest_date()?;
+        let since = known.end_of_others(&id).map_or(now, |end| end.min(now));
+        // A takeover must not wait for a sync, nor a start for room on the disk. The next start tries again.
+        if let Err(error) = append(&file, Listed { id, key, since }.line().as_bytes()) {
+            tracing::warn!("{error:#}");
+        }
     }
     Ok(())
 }
 
-fn line_of(identity: &Identity) -> String {
-    format!("{} {}", identity.key_id(), <Base64>::new(identity.verify_key().as_bytes().to_vec()))
+/// A database that began empty takes over the ledger of each lost one that had one of its keys.
+fn inherit_ledgers(
+    home: &Home,
+    ledger: &Path,
+    ours: &Path,
+    old_keys: &BTreeMap<String, Base64>,
+) -> Result<()> {
+    let Home { identity, store, storage } = home;
+    let files = fs::read_dir(ledger).into_iter().flatten().flatten().map(|it| it.path());
+    let mut others = Vec::from_iter(
+        files.filter(|it| it != ours && it.extension().is_some_and(|it| it == EXTENSION)),
+    );
+    // An earlier import was a trial, and nothing that happened in it counts.
+    if others.is_empty() || store.import()?.is_some() {
+        return Ok(());
+    }
+    others.sort();
+    let kept_key = store.began_as_a_restore()?.then(|| identity.verify_key());
+    let is_ours = |it: &Listed| {
+        Some(it.key) == kept_key
+            || old_keys.get(&it.id).is_some_and(|old| old.as_bytes() == it.key.as_bytes())
+    };
+    for other in others {
+        let (theirs, listed) = (read(&other)?, read(ours)?);
+        let is_listed = |it: &Listed| listed.iter().any(|known| known.key == it.key);
+        if theirs.iter().all(is_listed) || !theirs.iter().any(is_ours) {
+            continue;
+        }
+        storage.folder.create(RESTORED_FILE, |_| Ok(()))?;
+        let [from, to] = [&other, ours].map(|it| it.with_extension("entries"));
+        if from.try_exists()? {
+            let entries =
+                fs::read(&from).with_context(|| format!("cannot read {}", from.display()))?;
+            append(&to, &entries)?.sync_all()?;
+        }
+        // Last, so that a crash has it all done again.
+        let later = listed.iter().filter(|it| theirs.iter().all(|other| other.key != it.key));
+        fs::write(ours, String::from_iter(theirs.iter().chain(later).map(Listed::line)))?;
+    }
+    Ok(())
 }
 
-fn parse(line: &str) -> Option<(String, VerifyKey)> {
-    let (id, public) = line.split_once(' ')?;
-    Some((id.to_owned(), VerifyKey::from_bytes(<Base64>::parse(public).ok()?.as_bytes())?))
+fn read(file: &Path) -> Result<Vec<Listed>> {
+    let text = match fs::read_to_string(file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
+        text => text.with_context(|| format!("cannot read {}", file.display()))?,
+    };
+    Ok(text.lines().filter_map(Listed::parse).collect())
+}
+
+fn append(file: &Path, text: &[u8]) -> Result<File> {
+    let opened = File::options().append(true).create(true).mode(0o600).open(file);
+    let written = opened.and_then(|mut it| it.write_all(text).map(|()| it));
+    written.with_context(|| format!("cannot write {}", file.display()))
+}
+
+impl Listed {
+    fn line(&self) -> String {
+        format!(
+            "\n{} {} {}",
+            self.since.get(),
+            self.id,
+            <Base64>::new(self.key.as_bytes().to_vec())
+        )
+    }
+
+    fn parse(line: &str) -> Option<Self> {
+        let [since, id, public] = Vec::from_iter(line.split(' '))[..] else { return None };
+        let key = VerifyKey::from_bytes(<Base64>::parse(public).ok()?.as_bytes())?;
+        Some(Self { id: id.to_owned(), key, since: Timestamp(since.parse().ok()?) })
+    }
 }

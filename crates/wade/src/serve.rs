@@ -68,7 +68,7 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
     uploads::check(&settings.media, &some_uploads.with_context(|| home.storage.cannot_use())?)?;
 
     let ledger = ledger::writable(&home.storage.folder);
-    lost_keys::follow_ledger(&mut home, &ledger).await?;
+    lost_keys::follow_ledger(&mut home, &ledger, &settings.federation.conduct.old_keys).await?;
     let note_in_ledger = LastCommit::in_ledger(&ledger, &home.store);
     let last_kept = note_in_ledger.read();
     let kept = home.store.read(move |store| store.keep_ledger_in(ledger, last_kept)).await;

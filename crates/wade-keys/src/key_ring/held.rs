@@ -228,6 +228,15 @@ impl HeldKeys {
         }
     }
 
+    /// Says whether that key had been retired later than `to`.
+    pub(super) fn backdate_retirement(&mut self, id: &str, to: Timestamp) -> bool {
+        let mut own =
+            self.entries.iter_mut().filter(|(provenance, _)| *provenance == Provenance::Owner);
+        let late = own
+            .find(|(_, key)| key.id == id && key.validity.is_retired() && key.validity.end() > to);
+        late.map(|(_, key)| key.validity = Validity::Retired { at: to }).is_some()
+    }
+
     pub(super) fn learn_from_owner(&mut self, document: Document) {
         let in_use = document.keys.iter().filter(|key| !key.validity.is_retired());
         let ids: Vec<_> = in_use.map(|key| key.id.clone()).collect();

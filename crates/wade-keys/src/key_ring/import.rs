@@ -57,6 +57,16 @@ impl<'a> ImportedKeys<'a> {
         self.held.add_retired(id, key, until);
     }
 
+    /// Says whether that key had been retired later than `to`.
+    pub fn backdate_retirement(&mut self, id: &str, to: Timestamp) -> bool {
+        self.held.backdate_retirement(id, to)
+    }
+
+    /// Until when any of the server's keys other than `id` is good.
+    pub fn end_of_others(&self, id: &str) -> Option<Timestamp> {
+        self.held.owners_keys().filter(|key| key.id != id).map(|key| key.validity.end()).max()
+    }
+
     /// Takes the key that the server signs with. The first start with another retires it.
     pub fn adopt(&mut self, identity: &Identity) {
         self.held.adopt(identity, Timestamp::now());

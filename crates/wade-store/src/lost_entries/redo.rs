@@ -53,6 +53,15 @@ impl Store {
         let others = batch.entries.len();
         let mut redo = Redo { store: self, batch, stored, deleted_files: Vec::new() };
         for line @ (number, entry) in &lines {
+            if let Entry::Deactivated(user) | Entry::Erased(user, true) = entry
+                && last[&entry.subject()] == *number
+            {
+                // The account may be younger than the copy.
+                let sql =
+                    "INSERT INTO accounts (user_id, is_admin, is_deactivated) VALUES (?1, 0, 1)
+                           ON CONFLICT DO NOTHING";
+                redo.batch.push(sql, params![&**user]);
+            }
             // Each logout of all devices may spare another.
             if entry.is_end()
                 || matches!(entry, Entry::LoggedOutEverywhere(..))

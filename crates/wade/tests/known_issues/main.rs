@@ -106,6 +106,13 @@ known_issues! { backlogs:
 }
 
 fixed! { ledgers:
+    a_ledger_that_is_copied_after_the_restore_still_counts,
+    a_start_on_an_old_copy_costs_a_newer_backup_nothing,
+    the_ledger_reserves_names_though_the_key_is_lost_too,
+    history_comes_back_after_a_rotation_and_an_empty_disk,
+    a_restore_undoes_no_erasure_of_an_account_that_it_lacks,
+    a_rotation_on_an_old_data_folder_loses_no_promotion,
+    a_restore_does_not_prolong_a_retired_key,
     a_second_restore_revives_no_session_from_before_a_new_password,
     a_restore_revives_no_session_that_ended_before_a_takeover,
 }

@@ -24,9 +24,8 @@ async fn a_signing_key_is_the_same_with_a_byte_order_mark() {
         let version = fs::read_to_string(&key).unwrap().split(' ').nth(1).unwrap().to_owned();
         server.kill();
         save_again(&key, encode);
-        server.start().await;
-        server.kill();
-        let retired = server.command("rotate-key").output().unwrap().stdout;
-        assert!(String::from_utf8(retired).unwrap().contains(&version));
+        server.set("client.serve_federation", true).start().await;
+        let keys = server.client().get("/_matrix/key/v2/server").await.ok();
+        assert!(keys["verify_keys"][format!("ed25519:{version}")].is_object());
     }
 }
