@@ -1,6 +1,6 @@
 # The caveats in the operator's pages
 
-A model reread each caveat in the pages on disks, operating, retention, PostgreSQL and leaving Synapse as a possible bug. Two were fixed:
+A model reread each caveat in the pages on disks, operating, retention, PostgreSQL, moderating and leaving Synapse as a possible bug. Two were fixed:
 [what a restore revived](bugs/a-restore-revived-addresses-and-tokens.md), and [locked accounts](bugs/an-import-deactivated-locked-accounts.md). These remain. An *open* one could be fixed.
 
 | Caveat | | Why |
@@ -23,4 +23,16 @@ A model reread each caveat in the pages on disks, operating, retention, PostgreS
 | A room that is stopped on a full disk misses bans | unavoidable | A ban cannot be checked without storing its ancestors. |
 | An import leaves out rooms of versions 1 to 5, guests, expiry of accounts and of refresh tokens, phone numbers, SAML, CAS, dehydrated devices and the sessions of MAS | open | Wade lacks those features. Synapse's database keeps the data. |
 | An import by `5cb5c065` left holes | open | [An attempt failed](bugs/an-import-kept-a-hole-in-a-side-branch.md). |
+| An import keeps only each device's newest token, and no user's own rate or delayed membership | open | Wade has one token for a device, and lacks the other two. The report names each. |
+| An import erases what a ban or an expiry date hid, and hides nothing that is due later | open | Wade has neither MSC4293 nor MSC2228. Both are off by default in Synapse. |
+| Imported history counts as received on the day of the move | open | It only expires late, and retention is off by default. Synapse's times of receipt could be copied. |
+| An import leaves out files that are not on the disk, and passwords that Synapse did not take | unavoidable | The first are not there to copy, and the second would open accounts that were shut. |
+| `wade migrate` leaves behind rows whose keys are kilobytes long | open | PostgreSQL cannot index them. The command names their tables, and the old file keeps them. |
+| A link in an email ends with a restart | open | Links are only in memory. The user asks for another. |
+| A restart ends a `users redact` | open | The job is only in memory. The command fails, its status says so, and a second run goes on. |
+| `users redact` and `media quarantine` miss what has expired, is undelivered, or lies unfetched in a room that we have left | unavoidable | We have no copy to search, and no server owes us one. |
+| A purge takes a restart, and keeps files | open | [Each worker would have to let go of the room](moderation.md). A file may be used in other rooms, encrypted ones too. |
+| A denied server's changes of state count, and it can read through other members | unavoidable | Otherwise our state would differ from the room's. |
+| Other servers keep a quarantined file, and take a retired key for up to a week | unavoidable | The protocol can recall neither. |
+| Nobody can speak while a room's policy server is down | unavoidable | The room's other servers would hide an event that lacks its signature. |
 | There is no way back to Synapse, to SQLite or to an older build | open | Each would need an export. |

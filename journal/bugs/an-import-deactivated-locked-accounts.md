@@ -6,6 +6,6 @@
 
 **The cause.** The import is older than our locks.
 
-**The fix.** It copies the lock. What earlier imports left out cannot be mended, and the changelog says how to find those accounts.
+**The fix.** It copies the lock. The sessions that earlier imports left out cannot be mended, but [the upgrade locks those accounts](an-import-took-users-out-of-their-rooms.md).
 
 **The test.** `a_locked_account_is_imported_as_locked_and_keeps_its_sessions`.

@@ -2,10 +2,13 @@
 
 use std::{ops::ControlFlow, time::Duration};
 
+use futures_util::stream::FuturesUnordered;
 use ruma::api::Direction;
 use tokio::time::{Instant, sleep, timeout};
 use wade_federation::{Backfill, Remote};
-use wade_rooms::{Display, HistoryIndex, LogEntry, LogIndex, Result, Room, View};
+use wade_rooms::{Display, HistoryIndex, Lag, LogEntry, LogIndex, Result, Room, View};
+use wade_store::rooms::SpoolKey;
+use wade_tasks::{joined, spawn};
 
 /// Between two pages, other readers get a turn.
 const PAGE: usize = 128;
@@ -20,8 +23,44 @@ pub(crate) async fn has_full_state(room: &Room) -> bool {
     timeout(PATIENCE, room.full_state()).await.is_ok()
 }
 
+/// Whether the room has the latest events that it knows of, or has them after a wait.
+async fn is_current(room: &Room) -> bool {
+    let wait = async {
+        room.caught_up().await;
+        while is_behind(room).await.unwrap_or(true) {
+            sleep(PAUSE).await;
+        }
+    };
+    timeout(PATIENCE, wait).await.is_ok()
+}
+
+/// Gives each room as soon as it is current, and the others last. With each comes whether it is.
+pub(crate) fn once_current(
+    rooms: Vec<Room>,
+) -> FuturesUnordered<impl Future<Output = (Room, bool)>> {
+    // Each is a task, so that its time does not run out while the caller is busy with another room.
+    let wait = |room: Room| {
+        joined(spawn(async move {
+            let is_current = is_current(&room).await;
+            (room, is_current)
+        }))
+    };
+    rooms.into_iter().map(wait).collect()
+}
+
+async fn is_behind(room: &Room) -> Result<bool> {
+    let lag = room.lag().clone();
+    room.read(move |view| Ok(view.status().catching_up.is_some() || has_backlog(view, &lag)?)).await
+}
+
+pub(crate) fn has_backlog(view: &View, lag: &Lag) -> Result<bool> {
+    let spooled = view.store().spooled(view.number(), SpoolKey::default(), u64::MAX, 1)?;
+    Ok(lag.lasts_until().is_some() || !spooled.is_empty())
+}
+
 /// Fetches what nobody has scrolled to. Says whether all of the room is here now.
 pub(crate) async fn fetch(remote: &Remote, room: &Room) -> wade_http::Result<bool> {
+    let is_current = is_current(room).await;
     // No server gives history to one that has left.
     if room.status().is_live() {
         has_full_state(room).await;
@@ -37,7 +76,7 @@ pub(crate) async fn fetch(remote: &Remote, room: &Room) -> wade_http::Result<boo
             }
         }
     }
-    Ok(room.read(is_whole).await?)
+    Ok(is_current && room.read(is_whole).await?)
 }
 
 /// Whether nothing of the room's state or history is still to be fetched.
@@ -48,7 +87,9 @@ pub(crate) fn is_whole(view: &View) -> Result<bool> {
         }
     }
     let everything = HistoryIndex::before(LogIndex::MIN)..HistoryIndex::of(LogIndex::MAX);
-    Ok(!view.status().state.is_partial() && view.open_gap(&everything)?.is_none())
+    Ok(!view.status().state.is_partial()
+        && view.status().catching_up.is_none()
+        && view.open_gap(&everything)?.is_none())
 }
 
 /// Gives `visit` each event that is here and not rejected, until it breaks off: other servers may

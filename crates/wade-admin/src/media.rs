@@ -76,7 +76,7 @@ pub(crate) async fn in_room(
     _: Admin,
     request: Incoming,
 ) -> Result<Json<Value>> {
-    let room = rooms::named(&rooms, &request)?;
+    let room = rooms::named(&rooms, &request).await?;
     let is_partial = room.status().state.is_partial();
     let (is_whole, uris) = (room.read(history::is_whole).await?, mentioned_in(&room).await?);
     let (local, remote) = uris.iter().partition(|uri| uri.server_name() == media.server_name());
@@ -134,7 +134,7 @@ pub(crate) async fn quarantine_in_room(
     admin: Admin,
     request: Incoming,
 ) -> Result<Json<Value>> {
-    let room = rooms::named(&rooms, &request)?;
+    let room = rooms::named(&rooms, &request).await?;
     quarantine_all(&media, &admin, &request, mentioned_in(&room).await?).await?;
     let is_whole = history::fetch(&remote, &room).await?;
     let uris = Vec::from_iter(mentioned_in(&room).await?);

@@ -8,6 +8,7 @@ use std::{
     sync::Arc,
 };
 
+use futures_util::StreamExt;
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
 use ruma::{
@@ -87,15 +88,25 @@ pub(crate) async fn start(
     if body.rooms.iter().any(|id| rooms.get(id).is_none()) {
         return Err(rooms::unknown());
     }
+    let (target, is_ours) = (user.clone(), user.server_name() == admin.user_id.server_name());
+    // In this order, so that a room which comes back in between is on one of the lists.
+    let lost = store.read(move |store| lost_rooms(store, &target, is_ours)).await?;
     let mut rooms = rooms.all();
-    if !is_known(&store, &rooms, &user, user.server_name() == admin.user_id.server_name()).await? {
+    if !is_known(&store, &rooms, &user, is_ours).await? {
         return Err(MatrixError::not_found("No such user"));
     }
     rooms.retain(|room| body.rooms.is_empty() || body.rooms.iter().any(|id| id == room.id()));
+    let mut progress = Progress::default();
+    for room in lost {
+        if body.rooms.is_empty() && rooms.iter().all(|it| it.id() != room) {
+            let why = "the room has not come back since the restore, and was not searched";
+            progress.failed_redactions.insert(room.to_string(), why.to_owned());
+        }
+    }
     admin.did(format_args!("is redacting the messages of {user}"));
     let limit = body.limit.unwrap_or(DEFAULT_LIMIT);
     let job = Job { user, admin: admin.user_id, reason: body.reason, limit };
-    let (id, mut progress) = (TransactionId::new().to_string(), Progress::default());
+    let id = TransactionId::new().to_string();
     redactions.0.lock().insert(id.clone(), progress.clone());
     let answer = json!({ "redact_id": id });
     spawn(async move {
@@ -120,8 +131,10 @@ async fn is_known(store: &Store, rooms: &[Room], user: &UserId, is_ours: bool) -
     if store.read(move |store| store.account(&user)).await?.is_some() {
         return Ok(true);
     }
-    for room in rooms {
+    let mut rooms = history::once_current(rooms.to_vec());
+    while let Some((room, is_current)) = rooms.next().await {
         match room.read(move |view| view.status().state.lookup(view, slot)).await? {
+            _ if !is_current => return Ok(true),
             Lookup::Absent => {}
             Lookup::Unknown if is_ours => {}
             Lookup::Unknown | Lookup::Found(_) => return Ok(true),
@@ -130,18 +143,25 @@ async fn is_known(store: &Store, rooms: &[Room], user: &UserId, is_ours: bool) -
     Ok(false)
 }
 
+/// The rooms that were lost with a disk, and in which somebody here could have redacted `user`.
+fn lost_rooms(store: &Store, user: &UserId, is_ours: bool) -> Result<Vec<OwnedRoomId>> {
+    let (admins, mut joins) = (store.admins()?, store.lost_joins()?);
+    joins.retain(|join| if is_ours { join.user == user } else { admins.contains(&join.user) });
+    Ok(joins.into_iter().map(|join| join.room).collect())
+}
+
 impl Job {
     /// What is here goes first in every room, since fetching the rest can take long.
     async fn run(&self, remote: &Remote, rooms: Vec<Room>, progress: &mut Progress) {
-        let mut begun = Vec::new();
-        for room in rooms {
-            begun.push((self.redact_in(&room, Found::default(), progress).await, room));
+        let (mut rooms, mut begun) = (history::once_current(rooms), Vec::new());
+        while let Some((room, is_current)) = rooms.next().await {
+            begun.push((self.redact_in(&room, Found::default(), progress).await, room, is_current));
         }
-        for (found, room) in begun {
+        for (found, room, was_current) in begun {
             let finished = async { self.finish_in(remote, &room, found?, progress).await };
             let why = match finished.await {
-                Ok(true) => continue,
-                Ok(false) => history::INCOMPLETE.to_owned(),
+                Ok(true) if was_current => continue,
+                Ok(_) => history::INCOMPLETE.to_owned(),
                 Err(error) => error.to_string(),
             };
             progress.failed_redactions.insert(room.id().to_string(), why);

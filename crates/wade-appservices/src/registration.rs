@@ -4,7 +4,7 @@ use std::{fmt, net::IpAddr};
 
 use http::HeaderValue;
 use serde::Deserialize;
-use serde_saphyr::{DuplicateKeyPolicy, Options};
+use serde_saphyr::{DuplicateKeyPolicy, Options, UserMessageFormatter};
 use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
 use wade_net::{IpNet, Url};
@@ -63,8 +63,9 @@ impl Registration {
             with_snippet: false,
             duplicate_keys: DuplicateKeyPolicy::LastWins,
         };
-        serde_saphyr::from_str_with_options(yaml, options)
-            .map_err(|error| RegistrationError::Malformed(error.to_string()))
+        serde_saphyr::from_str_with_options(yaml, options).map_err(|error| {
+            RegistrationError::Malformed(error.render_with_formatter(&UserMessageFormatter))
+        })
     }
 
     pub(crate) fn wants_ephemeral(&self) -> bool {
@@ -179,6 +180,12 @@ namespaces:
 
     fn complaint(yaml: &str) -> String {
         Registration::parse(yaml).unwrap_err().to_string()
+    }
+
+    #[test]
+    fn a_complaint_about_an_empty_value_gives_no_advice_on_rust() {
+        let empty = complaint(&IRC.replace("id: irc", "id:"));
+        assert!(empty.contains("line 2") && !empty.contains("Option<"), "{empty}");
     }
 
     #[test]

@@ -16,7 +16,7 @@ struct Query {
 }
 
 pub(crate) async fn get(rooms: Rooms, admin: Admin, request: Incoming) -> Result<Json<Value>> {
-    let (room, id): (_, OwnedEventId) = (named(&rooms, &request)?, request.path_arg(1)?);
+    let (room, id): (_, OwnedEventId) = (named(&rooms, &request).await?, request.path_arg(1)?);
     let each_side = request.query::<Query>()?.limit.unwrap_or(10).min(PAGE_EVENTS).div_ceil(2);
     admin.did(format_args!("has read around {id:?} in {}", room.id()));
     room.read(move |view| {

@@ -3,6 +3,8 @@
 //! Our users leave before the request is answered. A purged room is erased after the next start
 //! (journal/moderation.md).
 
+use std::collections::HashSet;
+
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedUserId, RoomId};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -35,12 +37,12 @@ pub(crate) async fn delete(
     if body.new_room_user_id.is_some() {
         return Err(MatrixError::invalid_param("This server cannot move the users to a new room"));
     }
-    let room = rooms.get(&id);
     if body.block {
         set_blocked(&store, &admin, &id, true).await?;
-    } else if room.is_none() {
+    } else if rooms.get(&id).is_none() && users_in(&store, &id).await?.is_empty() {
         return Err(unknown());
     }
+    let room = rooms.caught_up(&id).await;
 
     let (kicked, failed) = leave(&store, &memberships, &id, body.message).await?;
     let mut batch = Batch::default();
@@ -74,20 +76,32 @@ async fn leave(
     room: &RoomId,
     reason: Option<String>,
 ) -> Result<(Vec<OwnedUserId>, Vec<OwnedUserId>)> {
-    let (id, mut left, mut failed) = (room.to_owned(), Vec::new(), Vec::new());
-    for (user, membership) in store.read(move |store| store.users_in(&id)).await? {
-        if matches!(membership, Membership::Leave | Membership::Ban) {
-            continue;
+    let (mut tried, mut left, mut failed) = (HashSet::new(), Vec::new(), Vec::new());
+    // A leave waits for a room that is catching up, which may bring back more members.
+    loop {
+        let mut users = users_in(store, room).await?;
+        users.retain(|(user, membership)| {
+            !matches!(membership, Membership::Leave | Membership::Ban) && tried.insert(user.clone())
+        });
+        if users.is_empty() {
+            return Ok((left, failed));
         }
-        match memberships.leave(room, &user, reason.clone()).await {
-            Ok(()) => left.push(user),
-            Err(error) => {
-                tracing::warn!(%room, %user, "a room could not be left: {error}");
-                failed.push(user);
+        for (user, _) in users {
+            match memberships.leave(room, &user, reason.clone()).await {
+                Ok(()) => left.push(user),
+                Err(error) => {
+                    tracing::warn!(%room, %user, "a room could not be left: {error}");
+                    failed.push(user);
+                }
             }
         }
     }
-    Ok((left, failed))
+}
+
+/// Invites and knocks are on record even for a room that we do not have.
+async fn users_in(store: &Store, room: &RoomId) -> Result<Vec<(OwnedUserId, Membership)>> {
+    let room = room.to_owned();
+    Ok(store.read(move |store| store.users_in(&room)).await?)
 }
 
 /// Each user's last member event is kept apart from the room, so that a client which syncs only

@@ -130,5 +130,5 @@ pub(crate) async fn all(
 }
 
 pub(crate) async fn one(rooms: Rooms, _: Admin, request: Incoming) -> Result<Json<Details>> {
-    named(&rooms, &request)?.read(Details::of).await?.map(Json).ok_or_else(unknown)
+    named(&rooms, &request).await?.read(Details::of).await?.map(Json).ok_or_else(unknown)
 }

@@ -11,9 +11,9 @@ use ruma::OwnedRoomId;
 use wade_http::{Incoming, MatrixError, Result};
 use wade_rooms::{Room, Rooms};
 
-/// The room that the request's path names.
-pub(crate) fn named(rooms: &Rooms, request: &Incoming) -> Result<Room> {
-    rooms.get(&request.path_arg::<OwnedRoomId>(0)?).ok_or_else(unknown)
+/// The room that the request's path names. After a start, its peers are first asked what it has missed.
+pub(crate) async fn named(rooms: &Rooms, request: &Incoming) -> Result<Room> {
+    rooms.caught_up(&request.path_arg::<OwnedRoomId>(0)?).await.ok_or_else(unknown)
 }
 
 pub(crate) fn unknown() -> MatrixError {

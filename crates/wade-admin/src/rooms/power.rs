@@ -27,17 +27,37 @@ pub(crate) async fn make_admin(
     struct Body {
         user_id: Option<OwnedUserId>,
     }
-    let room = named(&rooms, &request)?;
+    let room = named(&rooms, &request).await?;
     let user = request.json::<Body>()?.user_id.unwrap_or_else(|| admin.user_id.clone());
-    let target = user.clone();
-    let (levels, invite) = room.read(move |view| promotion(view, target)).await?;
-    if let Some(levels) = levels {
-        room.send(levels, None).await?;
-    }
-    admin.did(format_args!("has made {user} an admin of {}", room.id()));
+    let plan = || {
+        let user = user.clone();
+        room.read(move |view| promotion(view, user))
+    };
+    // Power cannot be taken back from an equal, so it is given last.
+    let (levels, invite) = plan().await?;
+    let needs_invite = invite.is_some();
     if let Some(invite) = invite {
+        if let Some(levels) = levels {
+            room.build(levels).await?;
+        }
         memberships.set(&room, invite).await?;
+        admin.did(format_args!("has invited {user} to {}", room.id()));
     }
+    // The levels may have changed while another server was signing the invite.
+    let promote = async {
+        if let (Some(levels), _) = plan().await? {
+            room.send(levels, None).await?;
+        }
+        Ok(())
+    };
+    promote.await.map_err(|error: MatrixError| {
+        if !needs_invite {
+            return error;
+        }
+        let why = format!("{user} is invited, but has no more power: {}", error.message());
+        MatrixError::new(error.status(), error.errcode().clone(), why)
+    })?;
+    admin.did(format_args!("has made {user} an admin of {}", room.id()));
     Ok(Json(json!({})))
 }
 
@@ -45,8 +65,13 @@ pub(crate) async fn make_admin(
 fn promotion(view: &View, user: OwnedUserId) -> Result<(Option<Draft>, Option<Draft>)> {
     let state = view.status().state;
     state.full().ok_or(Error::PartialState)?;
-    if user.server_name() == view.status().us && view.store().account(&user)?.is_none() {
-        return Err(MatrixError::not_found("No such user on this server"));
+    if view.status().catching_up.is_some() {
+        return Err(Error::CatchingUp.into());
+    }
+    if user.server_name() == view.status().us
+        && view.store().account(&user)?.is_none_or(|it| it.is_deactivated)
+    {
+        return Err(MatrixError::not_found("No such user is active on this server"));
     }
     let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
     let powers = AuthEvents::select(view, state, &slots, &AuthEvents::default())?;

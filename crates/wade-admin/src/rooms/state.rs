@@ -12,11 +12,12 @@ use crate::admin::Admin;
 
 pub(crate) async fn members(rooms: Rooms, _: Admin, request: Incoming) -> Result<JsonStream> {
     let is_joined = |entry: &Entry| entry.membership == Some(Membership::Join);
-    list(&named(&rooms, &request)?, "members", is_joined, |event| json!(event.state_key())).await
+    list(&named(&rooms, &request).await?, "members", is_joined, |event| json!(event.state_key()))
+        .await
 }
 
 pub(crate) async fn all(rooms: Rooms, _: Admin, request: Incoming) -> Result<JsonStream> {
-    list(&named(&rooms, &request)?, "state", |_| true, describe).await
+    list(&named(&rooms, &request).await?, "state", |_| true, describe).await
 }
 
 pub(super) fn describe(event: &Event) -> Value {

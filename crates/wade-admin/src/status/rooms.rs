@@ -8,9 +8,9 @@ use serde_json::Value;
 use wade_federation::Reports;
 use wade_graph::Prefix;
 use wade_rooms::{Lag, Result, Room, View};
-use wade_store::rooms::SpoolKey;
 
 use super::resync::Resync;
+use crate::history::has_backlog;
 
 /// The page asks every second, and a server may be in thousands of rooms.
 const LISTED: usize = 100;
@@ -105,9 +105,7 @@ impl Corrections {
 }
 
 fn backlog(view: &View, lag: &Lag) -> Result<Option<Duration>> {
-    let spooled = view.store().spooled(view.number(), SpoolKey::default(), u64::MAX, 1)?;
-    let has_one = lag.lasts_until().is_some() || !spooled.is_empty();
-    has_one.then(|| view.age_of_oldest_head()).transpose()
+    has_backlog(view, lag)?.then(|| view.age_of_oldest_head()).transpose()
 }
 
 fn members(view: &View) -> Result<u32> {

@@ -94,7 +94,7 @@ impl Notices {
         Ok(())
     }
 
-    /// It is made on first use, and again if an admin has closed it.
+    /// It is made on first use, and again if an admin has closed it, or has blocked the user's way in.
     async fn room_of(&self, user: &UserId) -> Result<Room> {
         let (sender, recipient) = (self.sender.clone(), user.to_owned());
         let known = self.store.read(move |store| {
@@ -105,8 +105,11 @@ impl Notices {
                 return Err(MatrixError::not_found("There is no such user here"));
             }
             let Some(id) = store.notice_room(&recipient)? else { return Ok(None) };
-            let membership = store.membership(&sender, &id)?.map(|record| record.membership);
-            Ok((membership == Some(Membership::Join)).then_some(id))
+            let is_joined = |user| -> Result<_> {
+                Ok(store.membership(user, &id)?.is_some_and(|it| it.membership == Membership::Join))
+            };
+            let can_read = store.blocker_of(&id)?.is_none() || is_joined(&recipient)?;
+            Ok((can_read && is_joined(&sender)?).then_some(id))
         });
         if let Some(room) = known.await?.and_then(|id| self.rooms.get(&id)) {
             return Ok(room);

@@ -8,23 +8,23 @@ use wade_store::accounts::{Account, ProfileChange};
 
 use crate::{Error, Result, config::Config, source::Json, steps::Steps};
 
-/// Why the user `u` may not log in although they are not deactivated, or else NULL. Wade has none of
-/// these conditions, and deactivates such an account without erasing anything.
+/// Why the user `u` may not log in although they are not deactivated, or else NULL. Wade locks such an
+/// account, which an admin can undo. A deactivated one would leave its rooms.
 fn why_shut_out(config: &Config) -> String {
     let now = MilliSecondsSinceUnixEpoch::now().get();
     format!(
         "CASE WHEN u.is_guest <> 0 THEN 'a guest'
-            WHEN NOT u.approved THEN 'not approved'
+            WHEN u.locked THEN 'locked' WHEN NOT u.approved THEN 'not approved'
             WHEN {} AND EXISTS (SELECT 1 FROM account_validity v
                 WHERE v.user_id = u.name AND v.expiration_ts_ms <= {now}) THEN 'expired' END",
         config.expires_accounts
     )
 }
 
-/// Whether Synapse would take the access tokens that it has for the user `u`.
+/// Whether the access tokens of the user `u` come over. A guest's would have all of a user's rights.
 pub(super) fn has_sessions(config: &Config) -> String {
-    let (is_in_charge, why) = (!config.delegates_logins, why_shut_out(config));
-    format!("({is_in_charge} AND COALESCE(u.deactivated, 0) = 0 AND {why} IS NULL)")
+    let is_in_charge = !config.delegates_logins;
+    format!("({is_in_charge} AND COALESCE(u.deactivated, 0) = 0 AND COALESCE(u.is_guest, 0) = 0)")
 }
 
 pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
@@ -109,28 +109,16 @@ pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
 }
 
 fn accounts(steps: Steps<'_>) -> Result<()> {
-    type Row = (OwnedUserId, Option<String>, bool, bool, bool, bool, bool, Option<String>);
+    type Row = (OwnedUserId, Option<String>, bool, bool, bool, bool, Option<String>);
     let why = why_shut_out(steps.config);
     let sql = format!(
-        "SELECT name, password_hash, admin, deactivated, suspended, shadow_banned, locked, {why}
+        "SELECT name, password_hash, admin, deactivated, suspended, shadow_banned, {why}
          FROM users u ORDER BY name"
     );
     steps.copy("accounts", &sql, |row: Row, batch| {
-        let (
-            user,
-            hash,
-            is_admin,
-            is_deactivated,
-            is_suspended,
-            is_shadow_banned,
-            is_locked,
-            shut_out,
-        ) = row;
+        let (user, hash, is_admin, is_deactivated, is_suspended, is_shadow_banned, shut_out) = row;
         if user.server_name() != steps.config.server_name {
             return Err(Error::Refused(format!("the database is another server's: it has {user}")));
-        }
-        if let Some(why) = shut_out.as_ref().filter(|_| !is_deactivated) {
-            batch.add_import_note("accounts that are now deactivated", &format!("{user} ({why})"));
         }
         if is_shadow_banned {
             batch.add_import_note("shadow-banned accounts that are now suspended", user.as_str());
@@ -140,15 +128,17 @@ fn accounts(steps: Steps<'_>) -> Result<()> {
             batch
                 .add_import_note("passwords left behind: Synapse did not take them", user.as_str());
         }
-        let is_deactivated = is_deactivated || shut_out.is_some();
         let account = Account {
             password_hash: hash.filter(|_| steps.config.takes_own_passwords),
             is_admin: is_admin && !is_deactivated,
             is_deactivated,
         };
         batch.add_account(&user, account, user.localpart());
-        batch.set_locked(&user, is_locked);
         batch.set_suspended(&user, is_suspended || is_shadow_banned);
+        if let Some(why) = shut_out.filter(|_| !is_deactivated) {
+            batch.set_locked(&user, true);
+            batch.add_import_note("accounts that are now locked", &format!("{user} ({why})"));
+        }
         Ok(())
     })
 }

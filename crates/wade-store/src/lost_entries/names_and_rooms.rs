@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fs};
 
-use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, ServerName, UserId};
+use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId};
 
 use crate::{
     Batch, Result, Store,
@@ -15,6 +15,7 @@ const PEERS_ASKED: usize = 8;
 
 /// The last that the ledger knows of a user in a room, while the database lacks that room.
 pub struct LostJoin {
+    pub user: OwnedUserId,
     pub room: OwnedRoomId,
     pub id: OwnedEventId,
     pub peers: Vec<OwnedServerName>,
@@ -69,7 +70,7 @@ impl Store {
             if let Some((id, peers)) = join.zip(peers.get(&room).cloned())
                 && self.membership(&user, &room)?.is_none_or(|it| it.outside.is_some())
             {
-                lost.push(LostJoin { room, id, peers });
+                lost.push(LostJoin { user, room, id, peers });
             }
         }
         Ok(lost)

@@ -85,6 +85,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("carried_settings.sql"),
     include_str!("presence.sql"),
     include_str!("ledger_entries.sql"),
+    include_str!("imported_locks.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

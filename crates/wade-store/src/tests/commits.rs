@@ -114,6 +114,33 @@ fn a_database_from_an_early_build_is_refused_and_left_as_it_was() {
 }
 
 #[test]
+fn an_upgrade_locks_the_accounts_that_only_an_import_had_deactivated() {
+    let database = crate::Sqlite::in_memory().unwrap();
+    let imported = "
+        INSERT INTO accounts (user_id, displayname, is_deactivated)
+        VALUES ('@expired:a', 'Ada', 1), ('@closed_since:a', NULL, 1), ('@closed_before:a', 'Bob', 1),
+            ('@reopened:a', 'Cy', 0);
+        INSERT INTO import_notes VALUES (1, 'accounts that are now deactivated', '@expired:a (expired)'),
+            (2, 'accounts that are now deactivated', '@closed_since:a (locked)'),
+            (3, 'accounts that are now deactivated', '@reopened:a (locked)')";
+    make_earlier(&database, 60, imported);
+
+    let accounts = Store::new(database).unwrap().account_summaries(None).unwrap();
+
+    let mut found = Vec::from_iter(
+        accounts.iter().map(|it| (it.user_id.localpart(), it.is_deactivated, it.is_locked)),
+    );
+    found.sort_unstable();
+    let expected = [
+        ("closed_before", true, false),
+        ("closed_since", true, false),
+        ("expired", false, true),
+        ("reopened", false, false),
+    ];
+    assert_eq!(found, expected);
+}
+
+#[test]
 fn a_file_that_is_no_database_is_named_as_damaged() {
     let folder = tempfile::tempdir().unwrap();
     std::fs::write(folder.path().join("wade.sqlite"), [7; 8192]).unwrap();

@@ -79,6 +79,7 @@ fn before_import(
     let settings = json!({
         "server_name": NAME,
         "retention": retention,
+        "account_validity": { "enabled": true },
         "signing_key": format!("ed25519 a {}", "A".repeat(43)),
         "database": { "name": "sqlite3", "args": { "database": "synapse.db" } },
     });
@@ -251,4 +252,47 @@ async fn a_sliding_sync_is_not_given_the_messages_that_synapse_gave_its_device()
     let path = "/_matrix/client/unstable/org.matrix.simplified_msc3575/sync";
     let sync = server.client().with_token(ADAS_TOKEN).post(path, wish).await.ok();
     assert_eq!(texts(&sync["extensions"]["to_device"]["events"], "/type"), ["number 90"]);
+}
+
+#[tokio::test]
+async fn an_account_that_synapse_shut_out_is_locked_and_loses_nothing() {
+    let expiry = "INSERT INTO account_validity (user_id, expiration_ts_ms, email_sent)
+                  SELECT name, 1, 0 FROM users";
+    for change in ["UPDATE users SET locked = 1", "UPDATE users SET approved = 0", expiry] {
+        let world = World::new();
+        let server = after_synapse(&world, &world.folder("synapse"), change).await;
+        let ada = server.client().with_token(ADAS_TOKEN);
+        ada.get("/joined_rooms").await.refused(401, "M_USER_LOCKED");
+        ada.get("/_synapse/admin/v2/users").await.refused(401, "M_USER_LOCKED");
+
+        assert_eq!(unlock_ada(&server).await["admin"], true, "{change}");
+
+        assert!(
+            texts(&ada.get("/joined_rooms").await.ok()["joined_rooms"], "").contains(&ROOM.into())
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_guest_stays_in_their_rooms_and_their_token_never_works() {
+    let world = World::new();
+    let server =
+        after_synapse(&world, &world.folder("synapse"), "UPDATE users SET is_guest = 1").await;
+
+    assert_eq!(unlock_ada(&server).await["deactivated"], false);
+
+    let [ada, operator] =
+        [ADAS_TOKEN, &server.operator_token()].map(|it| server.client().with_token(it));
+    ada.get("/joined_rooms").await.refused(401, "M_UNKNOWN_TOKEN");
+    let rooms =
+        operator.get(&format!("/_synapse/admin/v1/users/@ada:{NAME}/joined_rooms")).await.ok();
+    assert!(texts(&rooms["joined_rooms"], "").contains(&ROOM.into()));
+}
+
+async fn unlock_ada(server: &Server) -> Value {
+    let operator = server.client().with_token(&server.operator_token());
+    operator
+        .put(&format!("/_synapse/admin/v2/users/@ada:{NAME}"), json!({ "locked": false }))
+        .await
+        .ok()
 }

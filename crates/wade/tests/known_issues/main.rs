@@ -337,6 +337,11 @@ fixed! { moderation:
     an_upload_under_way_ends_with_a_suspension,
     invites_in_initial_state_obey_the_rate_and_the_block,
     redacting_a_user_goes_past_a_second_first_join,
+    redacting_a_user_after_a_restart_reaches_the_backlog,
+    redacting_a_user_reaches_what_the_server_has_missed,
+    redacting_a_user_reaches_a_room_that_the_backup_lacks,
+    make_admin_after_a_restart_undoes_no_change_of_power,
+    leaving_a_room_after_a_restore_takes_out_who_joined_since,
 }
 
 fixed! { invites:

@@ -58,3 +58,26 @@ async fn a_user_cannot_ignore_the_sender_of_notices() {
     wade(&server, "users notify ada Hello").await;
     assert_eq!(ada.sync(None).await["rooms"]["invite"].as_object().map(|it| it.len()), Some(1));
 }
+
+#[tokio::test]
+async fn a_user_who_cannot_enter_their_blocked_room_for_notices_gets_another() {
+    let server = World::new().wade().await;
+    let ada = server.user("ada").await;
+    let notify = async |text: &str, old: &str| {
+        wade(&server, &format!("users notify ada {text}")).await;
+        let invites = ada.sync(None).await["rooms"]["invite"].as_object().unwrap().clone();
+        invites.keys().find(|it| *it != old).expect("there is a new room").clone()
+    };
+    let left = notify("First", "").await;
+    ada.join(&left, server.name()).await;
+    ada.leave(&left).await;
+    wade(&server, &format!("rooms block {left}")).await;
+
+    let unanswered = notify("Second", &left).await;
+    wade(&server, &format!("rooms block {unanswered}")).await;
+    let room = notify("Third", &unanswered).await;
+
+    ada.join(&room, server.name()).await;
+    assert_eq!(ada.history(&room).await, ["Third"]);
+    ada.leave(&unanswered).await;
+}

@@ -1,6 +1,6 @@
 use serde_json::json;
 
-use super::{line_with, sees_leave, wade};
+use super::{line_with, sees_leave, try_wade, wade};
 use crate::harness::{Server, Speaks, User, World, escape, eventually};
 
 async fn restart_and_erase(server: &mut Server, room: &str) {
@@ -220,4 +220,42 @@ async fn a_plain_server_that_was_away_during_a_purge_is_told_of_the_leaves() {
 
     sees_leave(&bob, &room, &ada).await;
     sees_leave(&bob, &room, &cy).await;
+}
+
+#[tokio::test]
+async fn leaving_or_purging_a_room_that_is_known_only_by_an_invite_ends_that() {
+    let world = World::new();
+    let (home, hub) = tokio::join!(world.wade(), world.wade());
+    let (ada, bob) = tokio::join!(home.user("ada"), hub.user("bob"));
+    for command in ["leave", "purge"] {
+        let room = bob.create_public_room().await;
+        let line = format!("rooms {command} {room}");
+        assert!(try_wade(&home, &line).await.unwrap_err().contains("does not have that room"));
+        bob.act(&room, "invite", &ada).await.ok();
+
+        assert!(wade(&home, &line).await.contains(&format!("{} has left", ada.id)));
+
+        assert!(ada.sync(None).await["rooms"]["invite"][&room].is_null());
+        sees_leave(&bob, &room, &ada).await;
+    }
+}
+
+#[tokio::test]
+async fn a_user_who_cannot_be_invited_is_given_no_power() {
+    let home = World::new().wade().await;
+    let (ada, banned, ..) =
+        tokio::join!(home.user("ada"), home.user("banned"), home.user("gone"), home.user("cy"));
+    let room = ada.create_room(json!({ "room_version": "10" })).await;
+    let levels = ada.content(&room, "m.room.power_levels").await.ok();
+    let is_refused = async |user: &str| {
+        try_wade(&home, &format!("rooms make-admin {room} {user}")).await.unwrap_err();
+        assert_eq!(ada.content(&room, "m.room.power_levels").await.ok(), levels, "{user}");
+    };
+
+    ada.act(&room, "ban", &banned).await.ok();
+    is_refused("banned").await;
+    wade(&home, "users deactivate gone").await;
+    is_refused("gone").await;
+    wade(&home, &format!("rooms block {room}")).await;
+    is_refused("cy").await;
 }

@@ -371,14 +371,14 @@ async fn what_synapse_has_taken_from_other_servers_and_from_admins_comes_over() 
         " 2  other servers' keys\n",
         "\nlinks for single sign-on left behind",
         " 1  erased users\n",
-        "\naccounts that are now deactivated\n    @bob:",
+        "\naccounts that are now locked\n    @bob:",
     ] {
         assert!(report.contains(line), "{report}");
     }
     ada.sees(&shared, staged.as_str()).await;
     assert_eq!(download(&ada, &cached).await.body(), FILE);
     ada.get(&download_path(&community.file)).await.refused(404, "M_NOT_FOUND");
-    community.bob.get("/account/whoami").await.refused(401, "M_UNKNOWN_TOKEN");
+    community.bob.get("/account/whoami").await.refused(401, "M_USER_LOCKED");
     let token = ada.get("/_synapse/admin/v1/registration_tokens/friends").await.ok();
     assert_eq!((&token["uses_allowed"], &token["completed"]), (&json!(5), &json!(2)));
     let reports = ada.get("/_synapse/admin/v1/event_reports").await.ok();

@@ -91,7 +91,11 @@ async fn whoever_synapse_kept_out_stays_out() {
     let path = format!("/_matrix/client/v1/media/download/{file}");
     with(&ada.token).get(&path).await.refused(404, "M_NOT_FOUND");
     let has_pusher = |user: &User| wade.stored_text().contains(&format!("App of {}", user.id));
-    assert_eq!([&ada, locked, expired].map(has_pusher), [true, true, false]);
+    for user in [locked, expired] {
+        // A lock silences the pusher, and keeps it for afterwards.
+        with(&user.token).get("/_synapse/admin/v2/users").await.refused(401, "M_USER_LOCKED");
+    }
+    assert_eq!([&ada, locked, expired].map(has_pusher), [true; 3]);
 
     // The database still has the passwords and the tokens from before each of these was set.
     for (other, has_sessions) in [
