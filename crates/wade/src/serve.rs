@@ -91,9 +91,10 @@ async fn start_and_serve(settings: Settings, starting_on: &mut Option<Postgres>)
     uploads::check(&settings.media, &some_uploads.with_context(|| home.storage.cannot_use())?)?;
 
     let ledger = ledger::writable(&home.storage.folder);
-    lost_keys::follow_ledger(&mut home, &ledger).await?;
+    lost_keys::follow_ledger(&mut home, &ledger, &settings.federation.conduct.old_keys).await?;
     let note_in_ledger = LastCommit::in_ledger(&ledger, &home.store);
-    let kept = home.store.read(|store| store.keep_ledger_in(ledger)).await;
+    let last_kept = note_in_ledger.read();
+    let kept = home.store.read(move |store| store.keep_ledger_in(ledger, last_kept)).await;
     kept.with_context(|| home.storage.cannot_use())?;
 
     let (peers_too, clients_too) =

@@ -8,8 +8,8 @@ use wade_store::accounts::{Account, ProfileChange};
 
 use crate::{Error, Result, config::Config, source::Json, steps::Steps};
 
-/// Why the user `u` may not log in although they are not deactivated, or else NULL. Wade has none of
-/// these conditions, and deactivates such an account without erasing anything.
+/// Why the user `u` may not log in although they are not deactivated, or else NULL. Wade locks such an
+/// account, which an admin can undo. A deactivated one would leave its rooms.
 fn why_shut_out(config: &Config) -> String {
     let now = MilliSecondsSinceUnixEpoch::now().get();
     format!(
@@ -21,10 +21,10 @@ fn why_shut_out(config: &Config) -> String {
     )
 }
 
-/// Whether Synapse would take the access tokens that it has for the user `u`.
+/// Whether the access tokens of the user `u` come over. A guest's would have all of a user's rights.
 pub(super) fn has_sessions(config: &Config) -> String {
-    let (is_in_charge, why) = (!config.delegates_logins, why_shut_out(config));
-    format!("({is_in_charge} AND COALESCE(u.deactivated, 0) = 0 AND {why} IS NULL)")
+    let is_in_charge = !config.delegates_logins;
+    format!("({is_in_charge} AND COALESCE(u.deactivated, 0) = 0 AND COALESCE(u.is_guest, 0) = 0)")
 }
 
 pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
@@ -120,9 +120,6 @@ fn accounts(steps: Steps<'_>) -> Result<()> {
         if user.server_name() != steps.config.server_name {
             return Err(Error::Refused(format!("the database is another server's: it has {user}")));
         }
-        if let Some(why) = shut_out.as_ref().filter(|_| !is_deactivated) {
-            batch.add_import_note("accounts that are now deactivated", &format!("{user} ({why})"));
-        }
         if is_shadow_banned {
             batch.add_import_note("shadow-banned accounts that are now suspended", user.as_str());
         }
@@ -131,7 +128,6 @@ fn accounts(steps: Steps<'_>) -> Result<()> {
             batch
                 .add_import_note("passwords left behind: Synapse did not take them", user.as_str());
         }
-        let is_deactivated = is_deactivated || shut_out.is_some();
         let account = Account {
             password_hash: hash.filter(|_| steps.config.takes_own_passwords),
             is_admin: is_admin && !is_deactivated,
@@ -139,6 +135,10 @@ fn accounts(steps: Steps<'_>) -> Result<()> {
         };
         batch.add_account(&user, account, user.localpart());
         batch.set_suspended(&user, is_suspended || is_shadow_banned);
+        if let Some(why) = shut_out.filter(|_| !is_deactivated) {
+            batch.set_locked(&user, true);
+            batch.add_import_note("accounts that are now locked", &format!("{user} ({why})"));
+        }
         Ok(())
     })
 }

@@ -105,11 +105,19 @@ known_issues! { backlogs:
         => "the first send waited for the backlog",
 }
 
+fixed! { ledgers:
+    a_ledger_that_is_copied_after_the_restore_still_counts,
+    a_start_on_an_old_copy_costs_a_newer_backup_nothing,
+    the_ledger_reserves_names_though_the_key_is_lost_too,
+    history_comes_back_after_a_rotation_and_an_empty_disk,
+    a_restore_undoes_no_erasure_of_an_account_that_it_lacks,
+    a_rotation_on_an_old_data_folder_loses_no_promotion,
+    a_restore_does_not_prolong_a_retired_key,
+    a_second_restore_revives_no_session_from_before_a_new_password,
+    a_restore_revives_no_session_that_ended_before_a_takeover,
+}
+
 known_issues! { restores:
-    a_second_restore_revives_no_session_from_before_a_new_password
-        => "the thief's token works after the password was reset",
-    a_restore_revives_no_session_that_ended_before_a_takeover
-        => "the thief's token gives 200, and the old password 200",
     a_room_that_was_left_after_the_backup_stays_left_among_plain_peers
         => "Alice is joined again at home",
 }
@@ -329,6 +337,11 @@ fixed! { moderation:
     an_upload_under_way_ends_with_a_suspension,
     invites_in_initial_state_obey_the_rate_and_the_block,
     redacting_a_user_goes_past_a_second_first_join,
+    redacting_a_user_after_a_restart_reaches_the_backlog,
+    redacting_a_user_reaches_what_the_server_has_missed,
+    redacting_a_user_reaches_a_room_that_the_backup_lacks,
+    make_admin_after_a_restart_undoes_no_change_of_power,
+    leaving_a_room_after_a_restore_takes_out_who_joined_since,
 }
 
 fixed! { invites:
