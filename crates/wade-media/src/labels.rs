@@ -55,7 +55,7 @@ impl Labels {
             name[name.ceil_char_boundary(name.len().saturating_sub(LABEL_BYTES))..].to_owned()
         });
         Self {
-            content_type: content_type.map(without_quoted_commas).filter(is_fit).map(str::to_owned),
+            content_type: content_type.map(without_lists).filter(is_fit).map(str::to_owned),
             filename: filename.filter(|name| !name.trim_matches('.').is_empty()),
         }
     }
@@ -82,8 +82,11 @@ impl Labels {
     }
 }
 
-/// A type such as `video/webm; codecs="vp8,opus"` loses only its parameters.
-fn without_quoted_commas(kind: &str) -> &str {
-    let has_any = kind.split('"').skip(1).step_by(2).any(|quoted| quoted.contains(','));
-    kind.split_once(';').filter(|_| has_any).map_or(kind, |(essence, _)| essence)
+/// A type such as `video/webm; codecs="vp8,opus"` loses only its parameters. Browsers' recorders leave
+/// out the quotes, and without a slash no second type can follow.
+fn without_lists(kind: &str) -> &str {
+    let Some((essence, parameters)) = kind.split_once(';') else { return kind };
+    let has_any = parameters.contains(',') && !parameters.contains('/')
+        || kind.split('"').skip(1).step_by(2).any(|quoted| quoted.contains(','));
+    if has_any { essence } else { kind }
 }

@@ -217,7 +217,7 @@ fn largest_webp_frame(file: &mut BufReader<impl Read + Seek>) -> io::Result<u64>
 }
 
 /// What a JPEG's decoder keeps beside the pixels, by the first frame header among its segments: nothing
-/// for baseline coding, and two bytes a sample for progressive coding. `None` for any other file.
+/// for sequential coding, and two bytes a sample for progressive coding. `None` for any other file.
 fn jpeg_coefficient_bytes(file: &mut BufReader<impl Read + Seek>) -> io::Result<Option<u64>> {
     let (mut start, mut head) = ([0; 2], [0; 4]);
     file.read_exact(&mut start)?;
@@ -227,7 +227,7 @@ fn jpeg_coefficient_bytes(file: &mut BufReader<impl Read + Seek>) -> io::Result<
     loop {
         file.read_exact(&mut head)?;
         match head {
-            [0xff, 0xc0, ..] => return Ok(Some(0)),
+            [0xff, 0xc0 | 0xc1, ..] => return Ok(Some(0)),
             // The length is that for three components.
             [0xff, 0xc2, 0, 17] => {
                 let mut frame = [0; 15];

@@ -29,6 +29,8 @@ pub(super) struct Page {
     pub properties: JsonObject,
     /// The link to its image, which may be relative.
     pub image: Option<String>,
+    /// What its links are relative to, if not its own address. This may be relative too.
+    pub base: Option<String>,
 }
 
 impl Page {
@@ -45,13 +47,15 @@ impl Page {
         // A client may make a link of it, and would then run `javascript:`.
         let is_web = |link: &str| ["https://", "http://"].iter().any(|it| link.starts_with(it));
         properties.retain(|name, value| name != "og:url" || value.as_str().is_some_and(is_web));
-        Self { properties, image: first(IMAGE) }
+        Self { properties, image: first(IMAGE), base: found.base }
     }
 }
 
 /// The character set that a content type names.
 pub(super) fn charset_in(content_type: &str) -> Option<&'static Encoding> {
-    let label = content_type.split_once("charset=")?.1.split(';').next()?;
+    let content_type = content_type.to_ascii_lowercase();
+    let mut rests = content_type.split("charset").skip(1);
+    let label = rests.find_map(|rest| rest.trim_start().strip_prefix('='))?.split(';').next()?;
     Encoding::for_label(label.trim_matches(['"', '\'', ' ']).as_bytes())
 }
 
@@ -59,6 +63,7 @@ pub(super) fn charset_in(content_type: &str) -> Option<&'static Encoding> {
 struct Found {
     texts: HashMap<&'static str, String>,
     charset: Option<&'static Encoding>,
+    base: Option<String>,
     /// The tag and the attribute that are being read.
     tag: Vec<u8>,
     attribute: Vec<u8>,
@@ -88,7 +93,7 @@ impl Found {
             }
             (CallbackEvent::EndTag { .. }, _) => self.tag.clear(),
             (CallbackEvent::String { value }, b"title") => self.note(TITLE, tidied(value)),
-            (CallbackEvent::AttributeName { name }, b"meta") => {
+            (CallbackEvent::AttributeName { name }, b"meta" | b"base") => {
                 name.clone_into(&mut self.attribute)
             }
             (CallbackEvent::AttributeValue { value }, b"meta") => match &self.attribute[..] {
@@ -99,6 +104,9 @@ impl Found {
                 b"charset" => self.note_charset(Encoding::for_label(value)),
                 _ => {}
             },
+            (CallbackEvent::AttributeValue { value }, b"base") if self.attribute == b"href" => {
+                self.base.get_or_insert_with(|| tidied(value));
+            }
             (CallbackEvent::CloseStartTag { .. }, b"meta") => {
                 for name in std::mem::take(&mut self.names) {
                     match &*name {
@@ -167,6 +175,15 @@ mod tests {
             properties(&wrong.concat(), charset_in("text/html; charset=\"latin1\"")),
             expected
         );
+    }
+
+    #[test]
+    fn a_character_set_is_read_in_capitals_and_between_spaces() {
+        for named in ["CHARSET=Latin1", "charset = latin1"] {
+            let meta = format!("<meta http-equiv=Content-Type content='text/html; {named}'>");
+            let html = [meta.as_bytes(), b"<title>Caf\xe9</title>"].concat();
+            assert_eq!(properties(&html, None), json!({ "og:title": "Café" }));
+        }
     }
 
     #[test]

@@ -32,6 +32,8 @@ use crate::harness::{Answer, Server, User, World, escape};
 pub(crate) const LISTED: &str = "127.0.0.2";
 const PRIVATE: &str = "127.0.0.1";
 const SLOWNESS: Duration = Duration::from_secs(1);
+const BASED_PAGE: &str =
+    "<base target=_top><base href='..'><base href=/no/><meta property=og:image content=image.png>";
 
 pub(crate) struct Site {
     address: SocketAddr,
@@ -62,6 +64,7 @@ impl Site {
         let counted = visits.clone();
         let router = Router::new()
             .route("/page", get(page))
+            .route("/deep/page", get(async || Html(BASED_PAGE)))
             .route("/endless", get(endless))
             .route("/bomb", get(bomb))
             .route("/to", get(async |RawQuery(to): RawQuery| Redirect::to(&to.unwrap())))
@@ -200,4 +203,12 @@ async fn a_preview_comes_no_sooner_because_somebody_else_has_read_the_link() {
 
     assert!(asked.elapsed() >= SLOWNESS);
     assert_eq!(site.visits(), 1);
+}
+
+#[tokio::test]
+async fn a_pages_image_is_sought_from_its_first_base_address() {
+    let (mut server, site) = (previewing_server(&World::new()), Site::start(LISTED).await);
+    server.start().await;
+    let found = preview(&server.user("ada").await, &site.url("/deep/page")).await.ok();
+    assert_eq!(found["og:image:width"], 300);
 }

@@ -72,3 +72,27 @@ async fn a_progressive_photograph_gets_a_thumbnail_if_decoding_it_fits_in_the_li
     let used = server.peak_memory_mib() - before;
     assert!(used < 160, "{used} MiB");
 }
+
+#[tokio::test]
+async fn an_extended_jpeg_of_24_megapixels_gets_a_thumbnail() {
+    let segment = |marker, data: &[u8]| [&[0xff, marker, 0, data.len() as u8 + 2], data].concat();
+    let photograph = [
+        vec![0xff, 0xd8],
+        segment(0xdb, &[&[0][..], &[1; 64]].concat()),
+        segment(0xc1, &[8, 0x0f, 0xa0, 0x17, 0x70, 3, 1, 17, 0, 2, 17, 0, 3, 17, 0]),
+        segment(0xc4, &[&[0, 1][..], &[0; 16]].concat()),
+        segment(0xc4, &[&[16, 1][..], &[0; 16]].concat()),
+        segment(0xda, &[3, 1, 0, 2, 0, 3, 0, 0, 63, 0]),
+        vec![0; 6000 * 4000 / 64 * 6 / 8],
+        vec![0xff, 0xd9],
+    ];
+    let server = World::new().wade().await;
+    let ada = server.user("ada").await;
+    let uri = upload(&ada, "coarse.jpg", "image/jpeg", &photograph.concat()).await;
+    let before = server.memory_mib();
+
+    assert_eq!(thumbnail(&ada, &uri, (96, 96), "scale").await, (96, 64));
+
+    let used = server.peak_memory_mib() - before;
+    assert!(used < 160, "{used} MiB");
+}

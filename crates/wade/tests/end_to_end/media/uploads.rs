@@ -45,6 +45,7 @@ async fn a_browser_is_never_invited_to_run_a_file() {
         ("..", "image/png;, text/html", "attachment"),
         ("..", "a/b, text/html; c=\",\"", "attachment"),
         ("a.webm", "video/webm; codecs=\"vp8,opus\"", "inline; filename=a.webm"),
+        ("b.webm", "video/webm;codecs=vp8,opus", "inline; filename=b.webm"),
     ] {
         let answer = download(&ada, &upload(&ada, name, kind, b"<script>").await).await;
         let header = |name: &str| answer.headers()[name].to_str().unwrap();
