@@ -5,7 +5,10 @@
 
 mod names;
 
-use std::{collections::HashSet, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use ruma::{OwnedRoomId, OwnedUserId, UserId, events::StateEventType};
 use serde::Serialize;
@@ -61,12 +64,28 @@ enum Fit {
     Beginnings,
 }
 
-/// The words that are looked for, in lower case.
-struct Term(Vec<String>);
+struct Term {
+    /// The words that are looked for, in lower case.
+    words: Vec<String>,
+    /// Our users whose profiles match, by their IDs in lower case. In a room they may have other names.
+    profiles: HashMap<String, Fit>,
+}
 
 impl Term {
-    fn new(term: &str) -> Self {
-        Self(term.split_whitespace().take(SEARCH_WORDS).map(str::to_lowercase).collect())
+    fn new(term: &str, profiles: Vec<(OwnedUserId, String)>) -> Self {
+        let words = term.split_whitespace().take(SEARCH_WORDS).map(str::to_lowercase).collect();
+        let mut term = Self { words, profiles: HashMap::new() };
+        for (user, name) in profiles {
+            let fit = term.fit(&names::line_of(user.as_str(), &name));
+            term.profiles.extend(fit.map(|fit| (user.as_str().to_lowercase(), fit)));
+        }
+        term
+    }
+
+    /// The better of how a member's line and their profile match.
+    fn fit_member(&self, line: &str) -> Option<Fit> {
+        let by_profile = line.split_once(' ').and_then(|(user, _)| self.profiles.get(user));
+        self.fit(line).into_iter().chain(by_profile.copied()).min()
     }
 
     /// `None` unless each of the words begins some word of `line`.
@@ -80,7 +99,7 @@ impl Term {
             (!is_inside).then_some(if is_whole { Fit::WholeWords } else { Fit::Beginnings })
         };
         let mut worst = None;
-        for word in &self.0 {
+        for word in &self.words {
             worst = worst.max(Some(line.match_indices(word).filter_map(fit_at).min()?));
         }
         worst
@@ -94,7 +113,9 @@ impl UserDirectory {
 
     /// This blocks.
     pub fn search(&self, searcher: &UserId, term: &str, limit: usize) -> Result<FoundUsers> {
-        let (term, views) = (Term::new(term), self.rooms_open_to(searcher)?);
+        let views = self.rooms_open_to(searcher)?;
+        let Some((_, any)) = views.first() else { return Ok(FoundUsers::default()) };
+        let term = Term::new(term, any.store().display_names()?);
         let (mut found, mut matches) = (FoundUsers::default(), Vec::new());
         let mut budget = MEMBERS_READ;
         for (room, (access, view)) in views.iter().enumerate() {
@@ -103,7 +124,8 @@ impl UserDirectory {
                 continue;
             };
             found.partial_state |= view.status().state.is_partial();
-            let fits = names.iter().filter_map(|(event, line)| Some((term.fit(line)?, event)));
+            let fits =
+                names.iter().filter_map(|(event, line)| Some((term.fit_member(line)?, event)));
             let mut best = Vec::from_iter(fits.map(|(fit, event)| (fit, *access, room, event)));
             // One more than the limit shows that there are more, and another may be the searcher.
             best.sort_unstable();
@@ -170,7 +192,7 @@ fn is_public(view: &View) -> Result<bool> {
 /// name that matched has since been redacted.
 fn describe(view: &View, member: EventIndex, term: &Term) -> Result<Option<FoundUser>> {
     let member = view.shown(view.event(member)?)?.event;
-    let user = member.target().filter(|_| term.fit(&names::line(&member)).is_some());
+    let user = member.target().filter(|_| term.fit_member(&names::line(&member)).is_some());
     let Some(user_id) = user.map(ToOwned::to_owned) else { return Ok(None) };
     let content: Value = member.content_as().unwrap_or_default();
     let text = |field: &str| content[field].as_str().map(String::from);

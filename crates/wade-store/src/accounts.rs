@@ -60,6 +60,13 @@ impl Store {
         Ok(row.map(|(displayname, url)| Profile { displayname, avatar_url: url.map(Into::into) }))
     }
 
+    pub fn display_names(&self) -> Result<Vec<(OwnedUserId, String)>> {
+        self.rows(
+            "SELECT user_id, displayname FROM accounts WHERE displayname IS NOT NULL",
+            params![],
+        )
+    }
+
     pub fn account(&self, user: &UserId) -> Result<Option<Account>> {
         let sql = "SELECT password_hash, is_admin, is_deactivated FROM accounts WHERE user_id = ?1";
         let account = |(password_hash, is_admin, is_deactivated)| Account {

@@ -163,10 +163,18 @@ pub(crate) async fn threads(
         let reach = viewer.reach()?.ok_or_else(not_in_room)?.log_end;
         let span = threads_from(view, from, reach)?;
         let is_wanted = |thread: &Thread| wants_all || thread.has_participated;
-        let page = relations::threads(&viewer, &span, unasked, limit, is_wanted)?;
+        let root_reader = viewer.clone().ignoring_nobody();
+        let page = relations::threads(&viewer, &root_reader, &span, unasked, limit, is_wanted)?;
+        // An ignored user's root is given redacted ("Querying threads in a room").
+        let roots = page.items.into_iter().map(|root| {
+            match root.state_key().is_none() && viewer.ignores(root.sender()) {
+                true => view.without_content(&root),
+                false => root,
+            }
+        });
         let now = store.latest_moment()?;
         Ok(Json(Chunk {
-            chunk: viewer.present_bundled(page.items, Context::Alone)?,
+            chunk: viewer.present_bundled(roots, Context::Alone)?,
             next_batch: page.next.map(|place| token_at(place, &span, now)),
             prev_batch: None,
             recursion_depth: None,

@@ -60,14 +60,18 @@ impl Names {
 
 /// A member's ID and the start of their display name, in lower case.
 pub(super) fn line(member: &Pdu) -> String {
-    /// Any more would only let one member take the memory of thousands.
-    const NAME_CHARS: usize = 100;
     #[derive(Deserialize)]
     struct Named {
         displayname: String,
     }
     let name = member.content_as().map(|Named { displayname }| displayname).unwrap_or_default();
+    line_of(member.state_key().unwrap_or_default(), &name)
+}
+
+pub(super) fn line_of(user: &str, name: &str) -> String {
+    /// Any more would only let one member take the memory of thousands.
+    const NAME_CHARS: usize = 100;
     let name = String::from_iter(name.chars().take(NAME_CHARS));
-    let line = [member.state_key().unwrap_or_default(), " ", &name].concat();
+    let line = [user, " ", &name].concat();
     line.to_lowercase().replace('\n', " ") + "\n"
 }

@@ -128,9 +128,10 @@ pub fn unfetched_roots(view: &View, span: &Span) -> Result<Vec<(HistoryIndex, Ow
 }
 
 /// The roots of up to `limit` threads whose latest reply is in `span`, the latest first.
-/// The page ends before the reply at `stop`.
+/// The page ends before the reply at `stop`. `root_reader` is the same user, ignoring nobody.
 pub fn threads(
     reader: &impl Reader,
+    root_reader: &impl Reader,
     span: &Span,
     stop: Option<HistoryIndex>,
     limit: usize,
@@ -145,7 +146,9 @@ pub fn threads(
         let thread = match known.entry(root) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(_) if is_spent => return Ok(Page { items, next: Some(place.next()) }),
-            Entry::Vacant(new) => new.insert(find(reader, root)?.filter(|(_, it)| is_wanted(it))),
+            Entry::Vacant(new) => {
+                new.insert(find(reader, root_reader, root)?.filter(|(_, it)| is_wanted(it)))
+            }
         };
         // A thread is listed at its latest reply, and so on exactly one page.
         if let Some((root, _)) = thread.take_if(|(_, thread)| thread.latest.log_index == place.row)
@@ -159,7 +162,11 @@ pub fn threads(
     Ok(Page { items, next })
 }
 
-fn find(reader: &impl Reader, root: EventHash) -> Result<Option<(Arc<Event>, Thread)>> {
-    let Some(LogEntry { event: root, .. }) = reader.find(root)? else { return Ok(None) };
+fn find(
+    reader: &impl Reader,
+    root_reader: &impl Reader,
+    root: EventHash,
+) -> Result<Option<(Arc<Event>, Thread)>> {
+    let Some(LogEntry { event: root, .. }) = root_reader.find(root)? else { return Ok(None) };
     Ok(Thread::of(reader, &root)?.map(|thread| (root, thread)))
 }

@@ -264,3 +264,22 @@ async fn a_newcomers_count_of_a_long_thread_has_every_reply_that_they_may_see_an
 
     assert_eq!(bundle(&bob, room, &root).await["m.thread"]["count"], 10_101);
 }
+
+#[tokio::test]
+async fn a_thread_that_an_ignored_user_began_is_listed_without_their_words() {
+    let server = World::new().wade().await;
+    let (ada, eve) = (server.user("ada").await, server.user("eve").await);
+    let room = ada.create_public_room().await;
+    eve.join(&room, server.name()).await;
+    let root = eve.say(&room, "Rude words").await;
+    edit(&eve, &room, &root, "Ruder words").await;
+    reply(&ada, &room, &root, "Steady on").await;
+    reply(&eve, &room, &root, "More words").await;
+    ignore(&ada, &eve).await;
+
+    let listed = &ada.get(&v1(&room, "threads")).await.ok()["chunk"];
+
+    assert_eq!(texts(listed, "/event_id"), [root]);
+    assert_eq!(listed[0]["unsigned"]["m.relations"]["m.thread"]["count"], 1);
+    assert!(!listed.to_string().contains(" words"), "{listed}");
+}

@@ -48,3 +48,19 @@ async fn a_redacted_name_finds_nobody() {
     ada.put(&format!("/rooms/{room}/redact/{event}/1"), json!({})).await.ok();
     assert!(find(&ada, "regrettable").await.is_empty());
 }
+
+#[tokio::test]
+async fn a_user_with_a_nickname_is_found_by_the_name_that_they_are_listed_under() {
+    let hub = World::new().wade().await;
+    let (ada, eve, carla) = (hub.user("ada").await, hub.user("eve").await, hub.user("cg77").await);
+    let name = json!({ "displayname": "Carla Gomez" });
+    carla.put(&format!("/profile/{}/displayname", carla.id), name).await.ok();
+    let room = ada.create_room(json!({ "invite": [carla.id] })).await;
+    carla.join(&room, hub.name()).await;
+    rename(&carla, &room, "Mum").await;
+
+    for term in ["Carla", "gom cg77", "mum"] {
+        assert_eq!(find(&ada, term).await, [carla.id.as_str()], "{term}");
+        assert!(find(&eve, term).await.is_empty());
+    }
+}
