@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ruma::{OwnedUserId, UserId, events::StateEventType, serde::Raw};
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedUserId, UserId, events::StateEventType, serde::Raw};
 use serde_json::{
     Value,
     value::{RawValue, to_raw_value},
@@ -51,7 +51,11 @@ pub(super) fn preview(
 }
 
 /// Once a room takes no more knocks, whoever has knocked knows only what it showed them then.
-fn preview_for_knock(view: &View, now: RoomState, own: Option<&Event>) -> Result<Vec<Arc<Event>>> {
+pub(super) fn preview_for_knock(
+    view: &View,
+    now: RoomState,
+    own: Option<&Event>,
+) -> Result<Vec<Arc<Event>>> {
     let knock = own.filter(|own| own.membership() == Some(Membership::Knock));
     let then = knock.map(|it| view.meta(it.index)).transpose()?.and_then(|it| it.state_before());
     for state in [now].into_iter().chain(then) {
@@ -72,6 +76,20 @@ pub(super) fn sender(UserRoom { record, source, .. }: &UserRoom) -> Result<Optio
         (Source::Outside(outside), _) => {
             let event = fields(&outside.pdu, &["sender"]);
             event.get("sender").and_then(|sender| serde_json::from_str(sender.get()).ok())
+        }
+    })
+}
+
+/// When the user's member event was sent, by its sender's clock.
+pub(super) fn sent_at(
+    UserRoom { record, source, .. }: &UserRoom,
+) -> Result<Option<MilliSecondsSinceUnixEpoch>> {
+    Ok(match (source, &record.event_id) {
+        (Source::Graph(room), Some(id)) => room.view().find(id)?.map(|it| it.origin_server_ts()),
+        (Source::Graph(_), None) => None,
+        (Source::Outside(outside), _) => {
+            let event = fields(&outside.pdu, &["origin_server_ts"]);
+            event.get("origin_server_ts").and_then(|time| serde_json::from_str(time.get()).ok())
         }
     })
 }

@@ -145,6 +145,9 @@ impl Timeline {
     /// A client without `state_after` gives the timeline the last word on the state. So it cannot
     /// be shown an event that would keep a slot which resolution gave to another. It is shown the
     /// rest, or no message would reach it while a contested fork arrives (journal/one-writer-and-sync.md).
+    ///
+    /// Nor can it be shown an event whose successor its filter or history visibility hides. That is no
+    /// loser, so the timeline begins after it, and scrolling back finds it.
     fn leave_out_losers(&mut self, window: &Window) -> Result<()> {
         let (mut won_later, mut after_losers) = (HashSet::new(), None);
         for entry in std::mem::take(&mut self.entries).into_iter().rev() {
@@ -154,6 +157,14 @@ impl Timeline {
                     // Scrolling back finds it only if that repeats nothing of the timeline.
                     self.limited = true;
                     after_losers.get_or_insert(entry.log_index.next());
+                    let won_at = winner.map(|it| window.viewer.view.live_entry(it.event));
+                    if won_at
+                        .transpose()?
+                        .flatten()
+                        .is_some_and(|it| it.log_index > entry.log_index)
+                    {
+                        break;
+                    }
                     continue;
                 }
                 won_later.insert(slot);

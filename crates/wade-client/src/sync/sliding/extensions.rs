@@ -6,6 +6,7 @@ use ruma::{OwnedRoomId, RoomId};
 use serde::Serialize;
 use serde_json::value::RawValue;
 use wade_encryption::PartialRooms;
+use wade_poll::UserRoom;
 use wade_rooms::Result;
 use wade_store::{
     StreamPosition,
@@ -26,6 +27,7 @@ use crate::{
         receipts::{self, ReceiptsUpdate},
         response::{BasicEvent, Events},
         typing,
+        update::has_moved,
     },
 };
 
@@ -69,7 +71,7 @@ struct ByRoom {
     rooms: BTreeMap<OwnedRoomId, BasicEvent>,
 }
 
-/// The joined rooms to which an extension applies, each with whether it is new to the extension.
+/// The rooms to which an extension applies, each with whether it is new to the extension.
 type Scope<'s> = BTreeMap<&'s RoomId, bool>;
 
 impl Extensions {
@@ -98,19 +100,27 @@ impl Extensions {
             all.e2ee =
                 Some(sources.encryption.keys(snapshot, session, since, PartialRooms::Shown)?);
         }
-        if let Some(rooms) =
-            scope(context, &asked.account_data, selected, &mut connection.account_data)
-        {
+        if let Some(rooms) = scope(
+            context,
+            &asked.account_data,
+            selected,
+            |it| !it.record.is_forgotten,
+            &mut connection.account_data,
+        ) {
             all.account_data =
                 Some(account_data(context, &rooms, connection.has_global_account_data)?);
         }
         connection.has_global_account_data = asked.account_data.is_enabled();
         let mut unsent_after = connection.unsent_receipts_after.take();
-        if let Some(rooms) = scope(context, &asked.receipts, selected, &mut connection.receipts) {
+        if let Some(rooms) =
+            scope(context, &asked.receipts, selected, UserRoom::is_joined, &mut connection.receipts)
+        {
             all.receipts = Some(receipts(context, &rooms, &mut unsent_after)?);
             connection.unsent_receipts_after = unsent_after;
         }
-        if let Some(rooms) = scope(context, &asked.typing, selected, &mut connection.typing) {
+        if let Some(rooms) =
+            scope(context, &asked.typing, selected, UserRoom::is_joined, &mut connection.typing)
+        {
             all.typing = Some(typing(context, &rooms));
         }
         if asked.sticky_events.is_enabled() && !sticky.is_empty() {
@@ -135,6 +145,7 @@ fn scope<'s>(
     context: &Context,
     extension: &Extension,
     selected: &BTreeMap<&'s RoomId, Selected>,
+    is_covered: fn(&UserRoom) -> bool,
     followed: &mut Followed,
 ) -> Option<Scope<'s>> {
     let names = |all: &Option<Vec<String>>, name: &str| {
@@ -145,7 +156,7 @@ fn scope<'s>(
     let lists = lists.fold(0_u32, |bits, (index, _)| bits | 1 << index);
     let applies = |(id, it): &(&&RoomId, &Selected)| {
         extension.is_enabled()
-            && it.room.is_joined()
+            && is_covered(it.room)
             && (it.lists & lists != 0 || it.is_subscribed && names(&extension.rooms, id.as_str()))
     };
     let rooms = Scope::from_iter(
@@ -162,6 +173,12 @@ fn account_data(context: &Context, rooms: &Scope, has_global: bool) -> Result<Ac
     let read =
         |since, changed| AccountDataUpdate::read(store, &request.session.user_id, since, changed);
     let changes = since.map(|it| read(Some(it.position), snapshot.changed.user)).transpose()?;
+    // A join has the client drop what it had of the room.
+    let has_joined = |id: &RoomId| {
+        let room = snapshot.rooms.by_id.get(id).filter(|room| room.is_joined());
+        room.is_some_and(|room| has_moved(&room.record, since.map(|it| it.position)))
+    };
+    let rooms = Scope::from_iter(rooms.iter().map(|(&id, &is_new)| (id, is_new || has_joined(id))));
     let needs_all = !has_global || rooms.values().any(|&is_new| is_new);
     let all = needs_all.then(|| read(None, Kinds::ALL)).transpose()?;
     let (changes, all) = (changes.unwrap_or_default(), all.unwrap_or_default());

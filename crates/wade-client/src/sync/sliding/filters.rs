@@ -14,6 +14,8 @@ use wade_poll::{Source, UserRoom, UserRooms};
 use wade_rooms::Result;
 use wade_store::{Store, StreamPosition};
 
+use crate::sync::outside::preview_for_knock;
+
 #[derive(Default, Hash, Deserialize)]
 #[serde(default)]
 pub(super) struct Filters {
@@ -155,10 +157,20 @@ fn content(room: &UserRoom, event_type: &str, state_key: &str) -> Result<Option<
     match &room.source {
         Source::Graph(graph) => {
             let view = graph.view();
-            let departure =
-                room.record.departure.filter(|_| room.record.membership == Membership::Ban);
-            let state = departure.map_or(view.status().state, |mark| mark.state);
-            let event = state.known().event(&view, Slot::new(event_type, state_key))?;
+            let (now, slot) = (view.status().state, Slot::new(event_type, state_key));
+            let event = match (room.record.membership, room.record.departure) {
+                (Membership::Join | Membership::Invite, _) => now.known().event(&view, slot)?,
+                (Membership::Knock, _) => {
+                    let knock = room.record.event_id.as_deref().map(|id| view.find(id));
+                    let shown =
+                        preview_for_knock(&view, now, knock.transpose()?.flatten().as_deref())?;
+                    shown.into_iter().find(|event| event.slot() == Some(slot))
+                }
+                (_, Some(departure)) => departure.state.known().event(&view, slot)?,
+                (_, None) => {
+                    now.known().event(&view, slot)?.filter(|_| event_type == "m.room.create")
+                }
+            };
             Ok(event
                 .map(|event| view.shown(event))
                 .transpose()?

@@ -29,6 +29,7 @@ use crate::{
     sync::{
         account_data::AccountDataUpdate,
         ask::Ask,
+        outside,
         response::{Events, Extras, RawFields, RoomEntry, StateEvents, TimelineEvent, Withdrawn},
         sent_members::SentInRoom,
         summary::Summary,
@@ -323,7 +324,9 @@ impl<'v> Visit<'v> {
         match update {
             RoomUpdate::Invited(state) | RoomUpdate::Knocked(state) => {
                 (result.initial, result.invite_state) = (true, Some(state));
-                result.bump_stamp = Some(MilliSecondsSinceUnixEpoch::now());
+                let latest = MilliSecondsSinceUnixEpoch::now();
+                result.bump_stamp =
+                    Some(outside::sent_at(room)?.map_or(latest, |it| it.min(latest)));
             }
             RoomUpdate::Left(mut entry) | RoomUpdate::LeftMeanwhile(mut entry) => {
                 entry.timeline.limited |= may_be_behind && entry.timeline.prev_batch.is_some();

@@ -4,6 +4,7 @@ mod account_data;
 mod corrections;
 mod filters;
 mod follower;
+mod hidden_successors;
 mod late;
 mod partial;
 mod redacted_state;

@@ -407,3 +407,59 @@ async fn a_malformed_entry_of_direct_chats_spoils_no_other() {
     ada.put(&format!("/user/{}/account_data/m.direct", ada.id), direct).await.ok();
     assert_eq!(Slider::new(&ada, 1).now().await["rooms"][&room]["is_dm"], true);
 }
+
+#[tokio::test]
+async fn a_lists_filters_tell_nothing_new_to_those_who_are_kept_out() {
+    let server = World::new().wade().await;
+    let (ada, kicked) = (server.user("ada").await, server.user("bob").await);
+    let (banned, knocker) = (server.user("cat").await, server.user("dan").await);
+    let room = ada.create_public_room().await;
+    kicked.join(&room, server.name()).await;
+    ada.set_state(&room, "m.room.join_rules", json!({ "join_rule": "knock" })).await;
+    knocker.post(&format!("/knock/{room}"), json!({})).await.ok();
+    ada.set_state(&room, "m.room.join_rules", json!({ "join_rule": "invite" })).await;
+    ada.act(&room, "kick", &kicked).await.ok();
+    ada.act(&room, "ban", &banned).await.ok();
+    ada.set_state(&room, "m.room.encryption", json!({ "algorithm": "m.megolm.v1.aes-sha2" })).await;
+
+    let mut counts = Vec::new();
+    for user in [&ada, &kicked, &banned, &knocker] {
+        let mut slider = Slider::new(user, 10);
+        slider.body["lists"]["all"]["filters"] = json!({ "is_encrypted": true });
+        counts.push(slider.now().await["lists"]["all"]["count"].clone());
+    }
+    assert_eq!(counts, [1, 0, 0, 0]);
+}
+
+#[tokio::test]
+async fn an_invite_is_sorted_by_when_it_was_sent() {
+    let world = World::new();
+    let (home, away) = tokio::join!(world.wade(), world.wade());
+    let bob = home.user("bob").await;
+    for host in [home.user("ada").await, away.user("cat").await] {
+        let room = host.create_room(json!({})).await;
+        host.act(&room, "invite", &bob).await.ok();
+        let invite = &host.state(&room).await[&("m.room.member".into(), bob.id.clone())];
+        let invite = host.event(&room, invite).await.ok();
+
+        let entry = Slider::new(&bob, 10).until(&room, |_| true).await;
+        assert_eq!(entry["bump_stamp"], invite["origin_server_ts"]);
+    }
+}
+
+#[tokio::test]
+async fn an_invite_comes_with_its_account_data_and_so_does_the_join() {
+    let server = World::new().wade().await;
+    let (ada, bob) = (server.user("ada").await, server.user("bob").await);
+    let room = ada.create_room(json!({ "invite": [bob.id] })).await;
+    bob.put(&format!("/user/{}/rooms/{room}/tags/m.favourite", bob.id), json!({})).await.ok();
+    let mut slider = Slider::new(&bob, 10);
+    slider.body["extensions"] = json!({ "account_data": { "enabled": true } });
+    let mut next =
+        async || slider.now().await["extensions"]["account_data"]["rooms"][&room].clone();
+
+    assert_eq!(next().await[0]["type"], "m.tag");
+    assert_eq!(next().await, Value::Null);
+    bob.join(&room, server.name()).await;
+    assert_eq!(next().await[0]["type"], "m.tag");
+}
