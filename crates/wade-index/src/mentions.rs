@@ -138,7 +138,8 @@ impl Names {
 }
 
 /// Those of our users' `events` that show that their sender has read what came before. A change of
-/// profile, a moderator's redaction, a live location and a message that was scheduled say nothing of that.
+/// profile, a moderator's redaction, a live location, a call's signalling and a message that was
+/// scheduled say nothing of that.
 pub fn speech_among<'e>(
     view: &View,
     events: impl Iterator<Item = &'e Event>,
@@ -146,8 +147,7 @@ pub fn speech_among<'e>(
     let messages = events.filter(|event| {
         event.sender().server_name() == view.status().us
             && event.slot().is_none()
-            && *event.kind() != TimelineEventType::RoomRedaction
-            && !may_be_a_beacon(event)
+            && is_sent_by_hand(event)
     });
     let mut speech = BTreeSet::from_iter(messages.map(|event| event.index));
     if !speech.is_empty() {
@@ -159,12 +159,26 @@ pub fn speech_among<'e>(
     Ok(speech)
 }
 
-fn may_be_a_beacon(event: &Event) -> bool {
+/// Apps send other types by themselves.
+fn is_sent_by_hand(event: &Event) -> bool {
     match event.type_name() {
-        "m.beacon" | "org.matrix.msc3672.beacon" => true,
-        "m.room.encrypted" => event
-            .content_as::<Value>()
-            .is_some_and(|it| it["m.relates_to"]["rel_type"] == "m.reference"),
+        "m.room.message"
+        | "m.sticker"
+        | "m.reaction"
+        | "m.call.invite"
+        | "m.poll.start"
+        | "m.poll.response"
+        | "m.poll.end"
+        | "org.matrix.msc3381.poll.start"
+        | "org.matrix.msc3381.poll.response"
+        | "org.matrix.msc3381.poll.end" => true,
+        // A call's membership is sticky, and a beacon is a reference.
+        "m.room.encrypted" => {
+            event.sticky_duration_ms().is_none()
+                && event
+                    .content_as::<Value>()
+                    .is_none_or(|it| it["m.relates_to"]["rel_type"] != "m.reference")
+        }
         _ => false,
     }
 }

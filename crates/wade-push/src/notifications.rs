@@ -8,7 +8,9 @@ use std::{collections::HashMap, ops::Range, sync::Arc};
 
 use parking_lot::Mutex;
 use quick_cache::{Weighter, sync::Cache};
-use ruma::{MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedUserId, RoomId, UserId, push::Action};
+use ruma::{
+    MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedUserId, RoomId, UInt, UserId, push::Action,
+};
 use serde_json::value::RawValue;
 use wade_account_data::IgnoredUsers;
 use wade_graph::ServerAcl;
@@ -22,7 +24,7 @@ use self::room::RoomProgress;
 use crate::{
     evaluation::{CompiledRules, ParsedEvent, RoomContext},
     rules::PushRulesContent,
-    timeline::{Rows, Timelines},
+    timeline::Timelines,
     unread::{ReadUpTo, UnreadCounts},
 };
 
@@ -93,6 +95,15 @@ impl Preferences {
             rules: CompiledRules::new(&PushRulesContent::new(user_id, rules).global),
             ignored,
         }
+    }
+
+    /// Whether the state is full at `mark`, and the number of members may decide about an event since
+    /// our join. In a huge room it does not, which spares its users a second evaluation.
+    fn may_go_by_size(&self, view: &View, Mark { state, log_end, .. }: Mark) -> Result<bool> {
+        let Some(state) = state.full() else { return Ok(false) };
+        let rows = log_end.0.saturating_sub(LogIndex::start_of(log_end.participation()).0);
+        let fewest = u64::from(state.member_counts(view)?.joined).saturating_sub(rows);
+        Ok(self.rules.may_match_size_from(UInt::new_saturating(fewest)))
     }
 
     fn invite(&self, room: &RoomId, invite: &RawValue) -> Result<Option<Vec<Action>>> {
@@ -215,9 +226,7 @@ impl Recipient<'_> {
         self.advance(&[(view, mark)])?;
         let (room, mut found) = (&self.user.rooms[view.id()], Vec::new());
         let under = |preferences: &Preferences, row: LogIndex| {
-            let one = Mark { log_end: row.next(), ..mark };
-            let rows = Rows { earlier: Vec::new(), start: row };
-            room.list(self.timelines, preferences, view, rows, one)
+            room.list_row(self.timelines, preferences, view, row, mark)
         };
         let is_wanted = |row| match earlier.iter().find(|(rows, _)| rows.contains(&row)) {
             Some((_, then)) if under(&then.preferences, row)?.is_empty() => Ok(false),
@@ -225,6 +234,29 @@ impl Recipient<'_> {
         };
         for row in room.unread.newest(start..mark.log_end, limit, is_wanted)? {
             found.extend(under(self.user.preferences(), row)?);
+        }
+        Ok(found)
+    }
+
+    /// Like [`Self::unread`], for the events up to `earlier` that did not notify there, and do at
+    /// `mark` because the members can now be counted.
+    pub(crate) fn unread_by_size(
+        &mut self,
+        view: &View,
+        earlier: Mark,
+        mark: Mark,
+        limit: usize,
+    ) -> Result<Vec<Notification>> {
+        if !earlier.state.is_partial() || !self.user.preferences().may_go_by_size(view, mark)? {
+            return Ok(Vec::new());
+        }
+        self.advance(&[(view, mark)])?;
+        let (room, mut found) = (&self.user.rooms[view.id()], Vec::new());
+        let at =
+            |mark, row| room.list_row(self.timelines, self.user.preferences(), view, row, mark);
+        let rows = LogIndex::start_of(earlier.log_end.participation())..earlier.log_end;
+        for row in room.unread.newest(rows, limit, |row| Ok(at(earlier, row)?.is_empty()))? {
+            found.extend(at(mark, row)?);
         }
         Ok(found)
     }
@@ -273,7 +305,7 @@ impl Recipient<'_> {
 
         let evaluated =
             store.map_in_parallel(rooms.iter().zip(known), |(&(view, mark), known)| {
-                let mut room = RoomProgress::resume(known, view, &preferences.user_id, mark)?;
+                let mut room = RoomProgress::resume(known, view, preferences, mark)?;
                 let start = room.evaluated_until.max(read(view).everywhere);
                 let passed_over = start..first_evaluated(start, mark.log_end);
                 room.evaluate(self.timelines, preferences, view, passed_over, mark)?;

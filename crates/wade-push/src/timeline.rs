@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use quick_cache::{Weighter, sync::Cache};
 use ruma::{
-    EventId, ID_MAX_BYTES, MilliSecondsSinceUnixEpoch, OwnedEventId, UserId, api::Direction,
+    EventId, ID_MAX_BYTES, MilliSecondsSinceUnixEpoch, OwnedEventId, UInt, UserId, api::Direction,
 };
 use wade_graph::{Event, Graph};
 use wade_index::mentions;
@@ -52,8 +52,9 @@ pub(crate) struct Rows {
     pub start: LogIndex,
 }
 
-/// A withdrawal changes rows that were cached, so the log's revision is part of the key.
-type BlockKey = (RoomNumber, u64, u64);
+/// A withdrawal changes rows that were cached, so the log's revision is part of the key. So is whether
+/// the state is partial, since the members are counted only afterwards.
+type BlockKey = (RoomNumber, u64, u64, bool);
 
 struct Block {
     events: Vec<Arc<TimelineEvent>>,
@@ -81,7 +82,7 @@ impl Timelines {
         for rows in earlier {
             for first in (rows.start.0..rows.end.0).step_by(BLOCK_ROWS as usize) {
                 let some = LogIndex(first)..rows.end.min(LogIndex(first + BLOCK_ROWS));
-                read(view, some)?.iter().try_for_each(&mut visit)?;
+                read(view, some, mark)?.iter().try_for_each(&mut visit)?;
             }
         }
         let range = start..mark.log_end;
@@ -94,33 +95,37 @@ impl Timelines {
     }
 
     fn block(&self, view: &View, number: u64, mark: Mark) -> Result<Arc<Block>> {
-        let key = (view.number(), number, view.status().revision);
+        let key = (view.number(), number, view.status().revision, mark.state.is_partial());
         let end = LogIndex((number + 1) * BLOCK_ROWS).min(mark.log_end);
         let (mut events, start) = match self.0.get(&key) {
             Some(block) if block.end >= end => return Ok(block),
             Some(block) => (block.events.clone(), block.end),
             None => (Vec::new(), LogIndex(number * BLOCK_ROWS)),
         };
-        events.extend(read(view, start..end)?);
+        events.extend(read(view, start..end, mark)?);
         let block = Arc::new(Block { events, end });
         self.0.insert(key, block.clone());
         Ok(block)
     }
 }
 
-fn read(view: &View, rows: Range<LogIndex>) -> Result<Vec<Arc<TimelineEvent>>> {
+fn read(view: &View, rows: Range<LogIndex>, mark: Mark) -> Result<Vec<Arc<TimelineEvent>>> {
     let entries = view.log(rows, Direction::Forward, Display::Late, BLOCK_ROWS as usize)?;
     let speech = mentions::speech_among(view, entries.iter().map(|entry| &*entry.event))?;
     let parsed =
-        entries.iter().map(|entry| parse(view, entry, speech.contains(&entry.event.index)));
+        entries.iter().map(|entry| parse(view, entry, mark, speech.contains(&entry.event.index)));
     parsed.filter_map(Result::transpose).collect()
 }
 
-fn parse(view: &View, entry: &LogEntry, is_speech: bool) -> Result<Option<Arc<TimelineEvent>>> {
-    let LogEntry { log_index, event, state, .. } = entry;
+fn parse(
+    view: &View,
+    entry: &LogEntry,
+    mark: Mark,
+    is_speech: bool,
+) -> Result<Option<Arc<TimelineEvent>>> {
+    let LogEntry { log_index, event, .. } = entry;
     let Some(mut parsed) = ParsedEvent::new(event.json()) else { return Ok(None) };
-    let counts = state.full().map(|state| state.member_counts(view)).transpose()?;
-    (parsed.member_count, parsed.index) = (counts.map(|it| it.joined.into()), Some(event.index));
+    (parsed.member_count, parsed.index) = (member_count(view, entry, mark)?, Some(event.index));
     let restricted = (!view.is_shared(entry)?).then(|| entry.clone());
     let entry_bytes = restricted.as_ref().map_or(0, |it| it.event.size());
     Ok(Some(Arc::new(TimelineEvent {
@@ -138,6 +143,19 @@ fn parse(view: &View, entry: &LogEntry, is_speech: bool) -> Result<Option<Arc<Ti
         restricted,
         parsed,
     })))
+}
+
+/// A row keeps the partial state that it was written under. Once the room is full at `mark`, the
+/// members are those before the event, or those at `mark` if that state is still unknown.
+fn member_count(view: &View, entry: &LogEntry, mark: Mark) -> Result<Option<UInt>> {
+    let state = match (entry.state.full(), mark.state.full()) {
+        (Some(own), _) => own,
+        (None, Some(now)) => {
+            view.meta(entry.event.index)?.state_before().and_then(|it| it.full()).unwrap_or(now)
+        }
+        (None, None) => return Ok(None),
+    };
+    Ok(Some(state.member_counts(view)?.joined.into()))
 }
 
 fn thread_of(view: &View, content: &Content, hops: usize) -> Result<Option<OwnedEventId>> {

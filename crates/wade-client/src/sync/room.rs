@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
-use ruma::{EventId, OwnedEventId};
+use ruma::{
+    EventId, OwnedEventId,
+    api::{Direction, client::filter::RoomEventFilter},
+};
 use wade_account_data::IgnoredUsers;
 use wade_graph::{Entry, Event, Membership, Slot};
-use wade_rooms::{LogIndex, Mark, MembershipRecord, Result, View};
+use wade_rooms::{Display, LogIndex, Mark, MembershipRecord, Result, View};
 use wade_store::{Moment, StreamPosition};
 
 use super::{
@@ -20,7 +23,7 @@ use super::{
     summary::Summary,
     timeline::Timeline,
 };
-use crate::reading::{Context, Listing, Token, Viewer, allows_event};
+use crate::reading::{Context, Listing, Scan, Token, Viewer, allows_event};
 
 /// A state of up to this many events is read now, beside other rooms'. A larger one is read while
 /// the answer is written, so that it does not push everything else out of the cache.
@@ -203,7 +206,8 @@ impl<'a> Joined<'a> {
             || entry.timeline.limited
             || !entry.withdrawn.is_empty()
             || !entry.extras.is_empty()
-            || end.state.is_partial() != was_partial;
+            || end.state.is_partial() != was_partial
+            || window.has_redaction()?;
         Ok(is_news.then_some(entry))
     }
 }
@@ -294,6 +298,23 @@ impl Window<'_> {
         // This is the last that the client hears of the room, so it cannot wait for the notice.
         let mut rows = view.noticed_from(since)?.into_iter().chain(view.status().untold_from);
         Ok(rows.any(|row| row < self.end.log_end))
+    }
+
+    /// Whether a redaction has come since the token. It may lower the unread counts, even if the
+    /// filter leaves it out.
+    fn has_redaction(&self) -> Result<bool> {
+        let Some(start) = self.start.followed() else { return Ok(false) };
+        let mut filter = RoomEventFilter::default();
+        filter.types = Some(vec!["m.room.redaction".into()]);
+        let scan = Scan {
+            direction: Direction::Backward,
+            display: Display::Live,
+            filter: &filter,
+            limit: 1,
+        };
+        let page =
+            self.viewer.clone().ignoring_nobody().page(start.log_end..self.end.log_end, scan)?;
+        Ok(!page.entries.is_empty())
     }
 
     /// The entries of the state that have got or lost their content since the token.

@@ -12,11 +12,11 @@ mod parsed_event;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashMap;
+use std::{collections::HashMap, ops::RangeBounds};
 
 use ruma::{
-    RoomId,
-    push::{Action, AnyPushRuleRef, PushCondition, Ruleset},
+    RoomId, UInt,
+    push::{Action, AnyPushRuleRef, PushCondition, RoomMemberCountIs, Ruleset},
 };
 use wade_index::words::Query;
 use wade_rooms::Result;
@@ -37,6 +37,8 @@ pub(crate) struct CompiledRules {
     everywhere: Vec<usize>,
     /// The indexes of those for one room, which a user may have by the thousand. Keys are lowercase.
     by_room: HashMap<String, Vec<usize>>,
+    /// What any of them asks about the number of members.
+    member_counts: Vec<RoomMemberCountIs>,
 }
 
 pub(crate) struct Rule {
@@ -55,10 +57,16 @@ pub(crate) struct RoomRules<'r>(Vec<&'r Rule>);
 
 impl CompiledRules {
     pub(crate) fn new(ruleset: &Ruleset) -> Self {
-        let (rules, everywhere, by_room) = Default::default();
-        let mut all = Self { rules, everywhere, by_room };
+        let (rules, everywhere, by_room, member_counts) = Default::default();
+        let mut all = Self { rules, everywhere, by_room, member_counts };
         for rule in ruleset.iter().filter(|rule| rule.enabled()) {
             let (mut common, mut conditions) = conditions_of(rule);
+            if let AnyPushRuleRef::Override(rule) | AnyPushRuleRef::Underride(rule) = rule {
+                all.member_counts.extend(rule.conditions.iter().filter_map(|it| match it {
+                    PushCondition::RoomMemberCount(count) => Some(count.is),
+                    _ => None,
+                }));
+            }
             if LEGACY_MENTION_RULES.contains(&rule.rule_id()) {
                 common.add(Common::NO_MENTIONS);
             }
@@ -78,6 +86,11 @@ impl CompiledRules {
             });
         }
         all
+    }
+
+    /// Whether a condition on the number of members may hold in a room that has `fewest` or more.
+    pub(crate) fn may_match_size_from(&self, fewest: UInt) -> bool {
+        self.member_counts.iter().any(|it| it.count >= fewest || it.contains(&fewest))
     }
 
     pub(crate) fn in_room(&self, room: &RoomId) -> RoomRules<'_> {

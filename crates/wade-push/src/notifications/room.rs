@@ -32,18 +32,24 @@ pub(super) struct RoomProgress {
 }
 
 impl RoomProgress {
-    /// Goes on from `known`, unless a correction or a new join has made that untrue, or the index
-    /// now has mentions that it lacked.
+    /// Goes on from `known`, unless a correction or a new join has made that untrue, the index
+    /// now has mentions that it lacked, or the members can now be counted.
     pub(super) fn resume(
         known: Option<Self>,
         view: &View,
-        user: &UserId,
+        preferences: &Preferences,
         mark: Mark,
     ) -> Result<Self> {
+        let user = &*preferences.user_id;
         let (revision, position) = (view.status().revision, view.status().position);
         let mut known = known.map(|it| it.without_the_withdrawn(view, user)).transpose()?.flatten();
         if let Some(end) = known.as_ref().and_then(|known| known.unfiled_until)
             && mentions::filed_until(view, end)? >= end
+        {
+            known = None;
+        }
+        if known.as_ref().is_some_and(|known| known.state.is_partial())
+            && preferences.may_go_by_size(view, mark)?
         {
             known = None;
         }
@@ -181,6 +187,19 @@ impl RoomProgress {
             Ok(())
         })?;
         Ok(found)
+    }
+
+    /// The same for one row.
+    pub(super) fn list_row(
+        &self,
+        timelines: &Timelines,
+        preferences: &Preferences,
+        view: &View,
+        row: LogIndex,
+        mark: Mark,
+    ) -> Result<Vec<Notification>> {
+        let rows = Rows { earlier: Vec::new(), start: row };
+        self.list(timelines, preferences, view, rows, Mark { log_end: row.next(), ..mark })
     }
 
     pub(super) fn weight(&self) -> usize {

@@ -154,7 +154,13 @@ impl Pending {
                 entry_in(row)?.first().map_or(Ok(false), |it| view.was_withheld(it.event.index))
             }
         };
-        for notification in recipient.unread(view, first, mark, MAX_PER_ROOM, &earlier, is_news)? {
+        let mut due = recipient.unread(view, first, mark, MAX_PER_ROOM, &earlier, is_news)?;
+        if let Some(at_since) = at_since {
+            due.extend(recipient.unread_by_size(view, at_since, mark, MAX_PER_ROOM)?);
+            due.sort_by_key(|it| it.log_index);
+            due.dedup_by_key(|it| it.log_index);
+        }
+        for notification in due {
             for entry in entry_in(notification.log_index)? {
                 let was_withheld = view.was_withheld(entry.event.index)?;
                 let event = view.shown(entry.event)?.event;
@@ -244,6 +250,8 @@ fn details(user: &UserId, event: &RawValue, state: Vec<ParsedEvent>) -> Map<Stri
         ("room_name", from_state("m.room.name", "", "name")),
         ("room_alias", from_state("m.room.canonical_alias", "", "alias")),
         ("user_is_target", is_target.into()),
+        // The specification lacks it, but Sygnal needs it to word an invite.
+        ("membership", is_target.and(event.content["membership"].as_str()).into()),
         ("type", event.event_type.into()),
         ("sender", event.sender.as_str().into()),
     ];

@@ -233,3 +233,32 @@ async fn a_sliding_sync_is_given_the_counts_that_a_new_rule_has_changed() {
     let next = sync(&format!("?pos={}", first["pos"].as_str().unwrap())).await;
     assert_eq!(next["rooms"][room]["notification_count"], 0);
 }
+
+#[tokio::test]
+async fn a_calls_own_signalling_marks_no_mention_as_read() {
+    let scene @ Scene { room, bob, .. } = &Scene::new().await;
+    scene.mention().await;
+    for kind in
+        ["org.matrix.msc4143.rtc.member", "io.element.call.encryption_keys", "m.call.candidates"]
+    {
+        bob.send(room, kind, json!({ "call_id": "" })).await;
+        assert_eq!(unread(bob, room).await, [1, 1], "{kind}");
+    }
+    let sticky = "m.room.encrypted/sticky?org.matrix.msc4354.sticky_duration_ms=3600000";
+    bob.put(&format!("/rooms/{room}/send/{sticky}"), json!({})).await.ok();
+    assert_eq!(unread(bob, room).await, [1, 1]);
+    bob.send(room, "m.room.encrypted", json!({})).await;
+    assert_eq!(unread(bob, room).await, [0, 0]);
+}
+
+#[tokio::test]
+async fn a_redaction_that_a_filter_hides_still_lowers_the_counts() {
+    let scene @ Scene { room, ada, bob, .. } = &Scene::new().await;
+    let regretted = scene.mention().await;
+    let since = bob.token_now().await;
+    ada.put(&format!("/rooms/{room}/redact/{regretted}/1"), json!({})).await.ok();
+
+    let filter = escape(r#"{"room":{"timeline":{"types":["m.room.message"]}}}"#);
+    let sync = bob.get(&format!("/sync?since={since}&filter={filter}")).await.ok();
+    assert_eq!(sync["rooms"]["join"][room]["unread_notifications"]["highlight_count"], 0);
+}

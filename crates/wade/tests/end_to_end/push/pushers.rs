@@ -12,7 +12,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Scene;
+use super::{Scene, unread};
 use crate::{
     harness::{Answer, Puppet, Server, User, World, escape, eventually, in_time, texts},
     joining::{Pen, pdu, promote, public_room, push},
@@ -106,6 +106,7 @@ async fn a_gateway_hears_of_messages_invites_and_what_has_been_read() {
     let other = ada.create_room(json!({ "invite": [bob.id] })).await;
     let push = gateway.taken().await;
     assert_eq!((&push["room_id"], &push["user_is_target"]), (&json!(other), &json!(true)));
+    assert_eq!(push["membership"], "invite");
     assert_eq!(push["counts"]["unread"], 2);
     bob.reads(room, "m.read", &mention, json!({})).await.ok();
     let push = gateway.taken().await;
@@ -293,4 +294,31 @@ async fn a_user_cannot_make_the_server_call_a_private_address() {
     ada.create_room(json!({ "invite": [bob.id] })).await;
     server.logs("127.0.0.1 is private").await;
     assert!(gateway.calls.try_recv().is_err());
+}
+
+#[tokio::test]
+async fn the_first_words_of_a_direct_chat_notify_once_its_members_are_known() {
+    let world = World::new();
+    let mut home = Server::new(&world);
+    home.set("push.allow_ips", ["127.0.0.1"]).start().await;
+    let ((hub, gate), mut gateway) = tokio::join!(world.gated_wade(), Gateway::start());
+    let (ada, bob) = (hub.user("ada").await, home.user("bob").await);
+    let groups = "/pushrules/global/underride/.m.rule.message/actions";
+    bob.put(groups, json!({ "actions": [] })).await.ok();
+    let room = ada.create_public_room().await;
+    gate.hold("/state");
+    bob.join(&room, hub.name()).await;
+    set_pusher(&bob, "key", json!({ "url": gateway.url })).await.ok();
+    let (greeting, mention) = (ada.say(&room, "Hello").await, ada.say(&room, "Bob?").await);
+    assert_eq!(gateway.taken().await["event_id"], mention);
+
+    gate.release();
+    bob.state(&room).await;
+    let last = ada.say(&room, "Are you there?").await;
+
+    assert_eq!(gateway.taken().await["event_id"], greeting);
+    assert_eq!(gateway.taken().await["event_id"], last);
+    assert_eq!(unread(&bob, &room).await, [3, 1]);
+    home.crash_and_restart().await;
+    assert_eq!(unread(&bob, &room).await, [3, 1]);
 }
