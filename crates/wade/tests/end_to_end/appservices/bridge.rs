@@ -14,7 +14,7 @@ use axum::{
     response::IntoResponse,
     routing::{get, post, put},
 };
-use http::{StatusCode, header::AUTHORIZATION};
+use http::{HeaderMap, StatusCode, header::AUTHORIZATION};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tokio_util::task::AbortOnDropHandle;
@@ -33,6 +33,8 @@ pub(crate) struct Bridge {
 
 #[derive(Default)]
 struct Record {
+    /// It stands in for [`HS_TOKEN`].
+    new_token: Option<&'static str>,
     /// From the transaction with this place on, it takes each in and fails to acknowledge it.
     fails_from: Option<usize>,
     failures: usize,
@@ -51,6 +53,10 @@ struct Record {
 }
 
 impl Record {
+    fn admits(&self, headers: &HeaderMap) -> bool {
+        headers[AUTHORIZATION] == format!("Bearer {}", self.new_token.unwrap_or(HS_TOKEN))
+    }
+
     fn take(&mut self, id: String, body: Value) -> StatusCode {
         if self.cannot_parse.is_some_and(|text| body.to_string().contains(text)) {
             return StatusCode::BAD_REQUEST;
@@ -94,6 +100,13 @@ impl Bridge {
         );
         fs::write(&file, yaml).unwrap();
         file
+    }
+
+    /// Registers it again with another token for the server. A request that a killed server has left
+    /// in a socket is then refused, and cannot be taken for one of the next process.
+    pub(crate) fn register_with_new_token(&self, world: &World) -> PathBuf {
+        let token = *self.record.lock().unwrap().new_token.insert("the_servers_new_secret");
+        self.register(world, &format!("hs_token: {token}"))
     }
 
     pub(crate) fn set_failing(&self, is_failing: bool) {
@@ -160,9 +173,13 @@ impl Bridge {
 }
 
 fn routes(record: Arc<Mutex<Record>>, homeserver: Client) -> Router {
-    let transaction = async move |Path(id): Path<String>, Json(body): Json<Value>| {
+    let guard = record.clone();
+    let transaction = async move |Path(id), headers: HeaderMap, Json(body): Json<Value>| {
         let mut record = record.lock().unwrap();
-        if record.is_unrouted {
+        // The token may have changed while the body was read.
+        if !record.admits(&headers) {
+            return StatusCode::FORBIDDEN.into_response();
+        } else if record.is_unrouted {
             record.failures += 1;
             return StatusCode::OK.into_response();
         }
@@ -193,10 +210,13 @@ fn routes(record: Arc<Mutex<Record>>, homeserver: Client) -> Router {
         )
         .route("/thirdparty/protocol/irc", get(async || Json(protocol)))
         .route("/thirdparty/location/irc", get(location))
-        .layer(middleware::from_fn(async |request: Request, next: Next| {
-            match request.headers()[AUTHORIZATION] == format!("Bearer {HS_TOKEN}") {
-                true => next.run(request).await,
-                false => StatusCode::FORBIDDEN.into_response(),
+        .layer(middleware::from_fn(move |request: Request, next: Next| {
+            let is_admitted = guard.lock().unwrap().admits(request.headers());
+            async move {
+                match is_admitted {
+                    true => next.run(request).await,
+                    false => StatusCode::FORBIDDEN.into_response(),
+                }
             }
         }))
 }

@@ -501,8 +501,9 @@ async fn events_on_which_a_bridge_always_has_an_internal_error_hold_up_no_other(
     scene.bridge.receives("events", |it| it["content"]["body"] == "After").await;
 
     scene.server.kill();
+    let file = scene.bridge.register_with_new_token(&scene.world);
     scene.bridge.set_throwing(None);
-    scene.server.start().await;
+    scene.server.set("appservices.registrations", [file]).start().await;
 
     scene.bridge.receives("events", |it| it["content"]["body"] == "zq-odd 2").await;
     assert_eq!(scene.bridge.messages(), ["Before", "After", "zq-odd 1", "zq-odd 2"]);
