@@ -55,5 +55,5 @@ A bridge that throws on one event answers 500, and so does one whose database is
 | **Try the first failed item before each later one** | If it is taken there was an outage, and all keep their places. If only the later one is taken, the item is to blame. |
 
 The first two were not built. The pause grows by 20 ms with each failure in a row, so that an outage does not copy its whole backlog into memory. A hundred bad events in a row thus cost 100 s.
-An outage may begin with a bad item, so the first two are tried before each later one, and all in order after a ping or [a long pause](bugs/an-event-overtook-others-during-a-retry.md). Which items are to blame is saved.
+An outage may begin with a bad item, so the first two are tried before each later one and while all is quiet, and all in order after a ping or [a long pause](bugs/an-event-overtook-others-during-a-retry.md). Which items are to blame is saved.
 One item can overtake the others if the bridge comes back between two requests, or unannounced from an outage that began with two bad events.

@@ -6,6 +6,7 @@
 
 **The cause.** The library reads every standard claim by the type that OpenID Connect prescribes, though we use few.
 
-**The fix.** In the user info, only the subject must have its type. In an ID token it is still open: the library checks the signature only of a token that it has parsed, and we do not want that check in our own code.
+**The fix.** In the user info, only the subject must have its type. Of an ID token that it cannot parse, the library gets a copy with only the claims that it checks.
+The signature is checked against the original text, with the key that the library chooses.
 
-**The test.** `a_claim_of_an_odd_type_in_the_user_info_keeps_nobody_out`. `a_claim_of_an_odd_type_in_the_id_token_keeps_nobody_out` is expected to fail.
+**The tests.** `a_claim_of_an_odd_type_in_the_user_info_keeps_nobody_out`, `a_claim_of_an_odd_type_in_the_id_token_keeps_nobody_out`, `an_id_token_with_a_claim_of_an_odd_type_is_checked_like_any_other`.

@@ -7,7 +7,7 @@
 **The cause.** A redaction without a target is given to nobody. When an event's content came, only the current state was told again.
 
 **The fix.** Any shown event that gets its content causes a gap notice. Bridges are given a redaction once it has its target.
-They are not given a blank message a second time, and nobody is told of what came whole before this fix.
+Nobody is told of what came whole before this fix.
 
 **Tests.** `a_redaction_that_first_came_stripped_reaches_clients`.
 

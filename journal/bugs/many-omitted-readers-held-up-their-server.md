@@ -10,4 +10,4 @@
 
 **The test.** `a_server_with_very_many_omitted_readers_is_still_heard`, `a_server_whose_invented_readers_fill_the_disk_is_refused_until_the_state_is_full`.
 
-**The cost.** All servers in the room have that share together, so one can have another's receipts refused: `a_server_whose_invented_readers_fill_the_disk_takes_nothing_from_another` is expected to fail.
+**The cost.** All servers in the room have that share together, so [each needs a reserve](invented-readers-had-an-honest-server-refused.md).

@@ -156,8 +156,9 @@ impl Services {
             aliases: aliases.clone(),
         };
         wade_tasks::spawn_service("following upgrades", upgrades.follow());
-        let successors = Successors::new(store.clone(), rooms.clone(), account_data.clone());
-        let late_joins = successors.clone().follow_late_joins(remote.clone());
+        let successors =
+            Successors::new(store.clone(), rooms.clone(), remote.clone(), account_data.clone());
+        let late_joins = successors.clone().follow_late_joins();
         wade_tasks::spawn_service("following late joins", late_joins);
         let sessions = Sessions::new(
             store.clone(),

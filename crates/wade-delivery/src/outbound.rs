@@ -14,6 +14,7 @@ mod load;
 mod machine;
 mod outbox;
 mod pace;
+mod receipts;
 mod refused;
 mod report;
 mod sender;
@@ -112,8 +113,12 @@ impl Delivery {
             rooms.clone(),
             transport.clone(),
             digests,
-            edus,
+            edus.clone(),
         ));
+        spawn_service(
+            "missed receipts",
+            receipts::send_missed(sender.clone(), store.clone(), edus),
+        );
         spawn_service("refused events and EDUs", refused::retry(sender.clone(), refusing));
         let driver = Driver {
             machine: Machine::new(us.clone(), cursors, intervals(), Instant::now()),

@@ -2,7 +2,8 @@
 //!
 //! A feature puts its EDUs into the [`EduQueue`], from which delivery takes them, and registers
 //! with the [`EduHandlers`], to which incoming transactions are passed. So delivery knows no
-//! feature, and no feature knows delivery. Of an EDU's content this crate reads only the sender.
+//! feature, and no feature knows delivery. Of an EDU's content this crate reads only the sender, and it
+//! writes only that of receipts.
 
 mod edu;
 mod handlers;

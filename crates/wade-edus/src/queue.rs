@@ -16,6 +16,7 @@ use tokio::{sync::Notify, time::Instant};
 use wade_store::{
     Batch, Result, Store, StreamPosition,
     edus::{EduKey, NewEdu},
+    receipts::Receipt,
 };
 
 use crate::{Edu, MAX_EDUS};
@@ -52,20 +53,28 @@ pub struct EduQueue {
     store: Store,
     waiting: Arc<Mutex<Waiting>>,
     added: Arc<Notify>,
+    receipt_added: Arc<Notify>,
 }
 
 #[derive(Default)]
 struct Waiting {
     /// The destinations that delivery has yet to be told of.
     unreported: BTreeSet<OwnedServerName>,
-    transient: HashMap<OwnedServerName, VecDeque<(Instant, Edu)>>,
+    transient: HashMap<OwnedServerName, VecDeque<(Instant, Trace, Edu)>>,
+}
+
+/// What is on disk of an EDU until its destination has taken it.
+#[derive(Clone, Copy, Debug)]
+enum Trace {
+    Nothing,
+    Queued(EduKey),
+    OwedReceipt(StreamPosition),
 }
 
 /// The EDUs of one transaction.
 #[derive(Debug, Default)]
 pub struct Bundle {
-    /// Those that are durable have their place in the queue.
-    edus: Vec<(Option<EduKey>, Edu)>,
+    edus: Vec<(Trace, Edu)>,
     /// Makes a bundle with transient EDUs unlike any other.
     nonce: u64,
 }
@@ -74,7 +83,12 @@ impl EduQueue {
     /// Resumes with what is on disk.
     pub async fn open(store: Store) -> Result<Self> {
         let destinations = store.read(Store::edu_destinations).await?;
-        let queue = Self { store, waiting: Arc::default(), added: Arc::default() };
+        let queue = Self {
+            store,
+            waiting: Arc::default(),
+            added: Arc::default(),
+            receipt_added: Arc::default(),
+        };
         queue.report(destinations);
         Ok(queue)
     }
@@ -98,8 +112,43 @@ impl EduQueue {
         outcome
     }
 
+    /// Commits `batch`, which sets the public `receipt`, and sends that once. It stays
+    /// [owed](Store::owed_receipts) to those that do not take it, outside the queue, where it holds up nothing.
+    pub async fn commit_receipt(
+        &self,
+        mut batch: Batch,
+        receipt: &Receipt,
+        destinations: BTreeSet<OwnedServerName>,
+    ) -> Result<()> {
+        destinations.iter().for_each(|it| batch.add_owed_receipt(it, receipt));
+        let position = self.store.commit(batch).await?;
+        if !destinations.is_empty() {
+            self.add_transient(
+                destinations,
+                Trace::OwedReceipt(position),
+                &Edu::of_receipt(receipt),
+            );
+            self.receipt_added.notify_one();
+        }
+        Ok(())
+    }
+
+    /// Waits until a receipt has been sent since the last call. For one caller only.
+    pub async fn next_receipt(&self) {
+        self.receipt_added.notified().await;
+    }
+
     /// Sends `edu` once, if that can be done soon. It is lost in an outage or a restart.
     pub fn send_once(&self, destinations: impl IntoIterator<Item = OwnedServerName>, edu: &Edu) {
+        self.add_transient(destinations, Trace::Nothing, edu);
+    }
+
+    fn add_transient(
+        &self,
+        destinations: impl IntoIterator<Item = OwnedServerName>,
+        trace: Trace,
+        edu: &Edu,
+    ) {
         let (destinations, expiry) =
             (Vec::from_iter(destinations), Instant::now() + TRANSIENT_LIFETIME);
         let mut waiting = self.waiting.lock();
@@ -108,7 +157,7 @@ impl EduQueue {
             if edus.len() == MAX_EDUS {
                 edus.pop_front();
             }
-            edus.push_back((expiry, edu.clone()));
+            edus.push_back((expiry, trace, edu.clone()));
         }
         drop(waiting);
         self.report(destinations);
@@ -135,19 +184,19 @@ impl EduQueue {
         let name = destination.to_owned();
         let durable = self.store.read(move |store| store.queued_edus(&name, most as u32)).await?;
         let mut transient = self.waiting.lock().transient.remove(destination).unwrap_or_default();
-        transient.retain(|(expiry, _)| Instant::now() < *expiry);
+        transient.retain(|(expiry, ..)| Instant::now() < *expiry);
         let nonce = if transient.is_empty() { 0 } else { rand::random() };
 
-        let durable = durable.into_iter().map(|(key, json)| (Some(key), Edu(json.into())));
-        let mut all = durable.chain(transient.into_iter().map(|(_, edu)| (None, edu)));
+        let durable = durable.into_iter().map(|(key, json)| (Trace::Queued(key), Edu(json.into())));
+        let mut all = durable.chain(transient.into_iter().map(|(_, trace, edu)| (trace, edu)));
         let (mut edus, mut bytes) = (Vec::new(), 0);
         while edus.len() < most && bytes < BUNDLE_BYTES {
-            let Some((key, edu)) = all.next() else { return Ok(Bundle { edus, nonce }) };
+            let Some((trace, edu)) = all.next() else { return Ok(Bundle { edus, nonce }) };
             bytes += edu.json().len();
-            edus.push((key, edu));
+            edus.push((trace, edu));
         }
-        all.filter(|(key, _)| key.is_none())
-            .for_each(|(_, edu)| self.send_once([destination.to_owned()], &edu));
+        all.filter(|(trace, _)| !matches!(trace, Trace::Queued(_)))
+            .for_each(|(trace, edu)| self.add_transient([destination.to_owned()], trace, &edu));
         self.report([destination.to_owned()]);
         Ok(Bundle { edus, nonce })
     }
@@ -156,7 +205,7 @@ impl EduQueue {
     /// [refused](Self::refused).
     pub async fn put_aside(&self, destination: &ServerName, bundle: &Bundle) -> Result<()> {
         let mut batch = Batch::default();
-        for key in bundle.edus.iter().filter_map(|(key, _)| *key) {
+        for key in bundle.keys() {
             batch.note_refused_edu(destination, key);
         }
         self.store.commit(batch).await.map(drop)
@@ -178,7 +227,7 @@ impl EduQueue {
         tried: &mut HashMap<String, bool>,
         is_taken: impl Fn(&Bundle) -> F,
     ) -> Result<()> {
-        let keys = Vec::from_iter(bundle.edus.iter().filter_map(|(key, _)| *key));
+        let keys = Vec::from_iter(bundle.keys());
         if keys.is_empty() || self.refused(destination, 1).await?.is_empty() {
             return Ok(());
         }
@@ -203,11 +252,13 @@ impl EduQueue {
     /// Ends the sending of `bundle`, which `destination` has taken.
     pub async fn remove(&self, destination: &ServerName, bundle: &Bundle) -> Result<()> {
         let mut batch = Batch::default();
-        bundle
-            .edus
-            .iter()
-            .filter_map(|(key, _)| *key)
-            .for_each(|key| batch.remove_edu(destination, key));
+        for (trace, _) in &bundle.edus {
+            match *trace {
+                Trace::Nothing => {}
+                Trace::Queued(key) => batch.remove_edu(destination, key),
+                Trace::OwedReceipt(position) => batch.remove_owed_receipt(destination, position),
+            }
+        }
         if !batch.is_empty() {
             self.store.commit(batch).await?;
         }
@@ -222,7 +273,20 @@ impl EduQueue {
 
 impl Bundle {
     fn alone((key, json): (EduKey, String)) -> Self {
-        Self { edus: vec![(Some(key), Edu(json.into()))], nonce: 0 }
+        Self { edus: vec![(Trace::Queued(key), Edu(json.into()))], nonce: 0 }
+    }
+
+    pub fn of_owed_receipts(owed: &[(StreamPosition, Receipt)]) -> Self {
+        let edus =
+            owed.iter().map(|(at, receipt)| (Trace::OwedReceipt(*at), Edu::of_receipt(receipt)));
+        Self { edus: edus.collect(), nonce: rand::random() }
+    }
+
+    fn keys(&self) -> impl Iterator<Item = EduKey> {
+        self.edus.iter().filter_map(|(trace, _)| match trace {
+            Trace::Queued(key) => Some(*key),
+            Trace::Nothing | Trace::OwedReceipt(_) => None,
+        })
     }
 
     pub fn edus(&self) -> impl ExactSizeIterator<Item = &Edu> {
@@ -232,8 +296,8 @@ impl Bundle {
     /// The same for a bundle that is repeated, and different for a later one with equal EDUs. A
     /// transaction's ID covers it, or its receiver would take the later one for a repeat.
     pub fn identity(&self) -> String {
-        let keys = self.edus.iter().filter_map(|(key, _)| *key);
-        let keys = keys.map(|EduKey { position, number }| format!("{}.{number},", position.0));
+        let keys =
+            self.keys().map(|EduKey { position, number }| format!("{}.{number},", position.0));
         keys.chain([self.nonce.to_string()]).collect()
     }
 }

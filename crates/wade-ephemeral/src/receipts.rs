@@ -1,5 +1,6 @@
 //! Read receipts: public or private, and for a whole room or one thread.
 
+mod reserve;
 mod threads;
 mod unconfirmed;
 
@@ -11,14 +12,17 @@ use ruma::{
     events::receipt::{self, ReceiptThread, ReceiptType},
 };
 use serde::Deserialize;
-use serde_json::{json, value::RawValue};
+use serde_json::value::RawValue;
 use wade_edus::EduHandlers;
 use wade_graph::{Lookup, Slot};
 use wade_http::{MatrixError, Result, each_field};
 use wade_rooms::{LogIndex, Room, View};
 use wade_store::{Batch, Store, StreamPosition, receipts::Receipt};
 
-use self::unconfirmed::{Unconfirmed, is_no_member};
+use self::{
+    reserve::Reserve,
+    unconfirmed::{Unconfirmed, is_no_member},
+};
 use crate::sharing::{Sharing, is_remote_member, require_own_user};
 
 const EDU_TYPE: &str = "m.receipt";
@@ -36,6 +40,7 @@ pub struct Receipts {
     store: Store,
     sharing: Sharing,
     unconfirmed: Unconfirmed,
+    reserve: Reserve,
 }
 
 /// One receipt of an EDU: its user, the event that it names, and the rest.
@@ -54,7 +59,7 @@ struct ReceiptData {
 impl Receipts {
     pub(crate) fn start(store: Store, sharing: Sharing, handlers: &EduHandlers) -> Self {
         let unconfirmed = Unconfirmed::start(store.clone(), sharing.all_rooms());
-        let receipts = Self { store, sharing, unconfirmed };
+        let receipts = Self { store, sharing, unconfirmed, reserve: Reserve::default() };
         let receiver = receipts.clone();
         handlers.register_raw(EDU_TYPE, move |origin, content| {
             let claimed = receiver.claimed_in(&origin, content)?;
@@ -121,15 +126,10 @@ impl Receipts {
         }
         let mut batch = Batch::default();
         batch.set_receipt(&receipt, None);
-        self.store.commit(batch).await?;
-        if receipt.is_private {
-            return Ok(());
+        match receipt.is_private {
+            true => Ok(self.store.commit(batch).await.map(drop)?),
+            false => self.sharing.commit_receipt(batch, &receipt).await,
         }
-
-        let mut data = json!({ "ts": receipt.time });
-        receipt.thread.into_iter().for_each(|thread| data["thread_id"] = thread.into());
-        let read = json!({ user: { "event_ids": [event], "data": data } });
-        self.sharing.send([room_id], EDU_TYPE, &json!({ room_id: { "m.read": read } }))
     }
 
     /// The well-formed receipts of `origin`'s own users. Only public receipts are federated, and none
@@ -156,7 +156,6 @@ impl Receipts {
 
     /// A read and a commit each take many receipts, since an EDU may have 100,000.
     async fn receive(self, origin: OwnedServerName, all: Claims) -> Result<()> {
-        let later = |_| MatrixError::limit_exceeded(Duration::from_secs(1));
         for (room, mut claimed) in all {
             let Some(room) = self.sharing.room(&room) else { continue };
             while !claimed.is_empty() {
@@ -165,7 +164,7 @@ impl Receipts {
                 let in_threads =
                     some.iter().filter(|(.., it)| matches!(it.thread, ReceiptThread::Thread(_)));
                 if let count @ 1.. = in_threads.count() {
-                    room.spend_disk(&origin, count * MAX_ROW_BYTES).map_err(later)?;
+                    self.spend_disk(&room, &origin, count).await?;
                 }
                 let unconfirmed = self.unconfirmed.clone();
                 let check = move |view: &View| -> Result<_> {
@@ -177,7 +176,7 @@ impl Receipts {
                 };
                 let (batch, omitted) = room.read(check).await?;
                 if omitted > 0 {
-                    room.spend_disk(&origin, omitted * MAX_ROW_BYTES).map_err(later)?;
+                    self.spend_disk(&room, &origin, omitted).await?;
                 }
                 if !batch.is_empty() {
                     self.store.commit(batch).await?;
@@ -190,6 +189,17 @@ impl Receipts {
             room.record_request_from(&origin).await?;
         }
         Ok(())
+    }
+
+    async fn spend_disk(
+        &self,
+        room: &Room,
+        origin: &OwnedServerName,
+        receipts: usize,
+    ) -> Result<()> {
+        let fits = room.spend_disk(origin, receipts * MAX_ROW_BYTES).is_ok()
+            || self.reserve.take(room, origin, receipts).await?;
+        fits.then_some(()).ok_or_else(|| MatrixError::limit_exceeded(Duration::from_secs(1)))
     }
 }
 

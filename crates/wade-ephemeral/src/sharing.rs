@@ -8,6 +8,7 @@ use wade_edus::{Edu, EduQueue};
 use wade_graph::{Lookup, Membership, Slot};
 use wade_http::{MatrixError, Result};
 use wade_rooms::{Room, Rooms, Status, View};
+use wade_store::{Batch, receipts::Receipt};
 
 /// An EDU cannot be relayed, so beyond this many other servers it goes to none (ruling 12).
 const MAX_SERVERS: usize = 100;
@@ -78,6 +79,11 @@ impl Sharing {
         content: &impl Serialize,
     ) -> Result<()> {
         self.send_to(self.servers_in(rooms), edu_type, content)
+    }
+
+    /// Commits `batch`, which sets the public `receipt`, and tells the servers in its room.
+    pub(crate) async fn commit_receipt(&self, batch: Batch, receipt: &Receipt) -> Result<()> {
+        Ok(self.queue.commit_receipt(batch, receipt, self.servers_in([&*receipt.room_id])).await?)
     }
 
     /// Those to which [`Self::send`] sends.

@@ -21,7 +21,7 @@ use wade_store::Store;
 pub use self::{
     notifications::{Notification, Notifications, Recipient},
     pushers::Pushers,
-    rules::{PushRules, PushRulesContent},
+    rules::{PushRules, PushRulesContent, require_cheap},
     unread::{Counts, UnreadCounts},
 };
 

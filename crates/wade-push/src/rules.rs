@@ -69,7 +69,7 @@ impl PushRules {
 }
 
 /// Rules that only compare, such as those that mute a room, are bounded by account data's limits.
-fn require_cheap(rules: &Ruleset) -> Result<()> {
+pub fn require_cheap(rules: &Ruleset) -> Result<()> {
     let mut searches = Vec::from_iter(rules.content.iter().map(|rule| rule.pattern.as_str()));
     for condition in rules.override_.iter().chain(&rules.underride).flat_map(|it| &it.conditions) {
         match condition {

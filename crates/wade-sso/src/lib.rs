@@ -9,6 +9,7 @@
 mod accounts;
 mod claims;
 mod client_url;
+mod odd_token;
 mod provider;
 mod reauthentication;
 mod settings;

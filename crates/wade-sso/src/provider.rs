@@ -28,6 +28,7 @@ use wade_net::{Limits, WebClient};
 use crate::{
     ProviderSettings,
     claims::{Claims, Person},
+    odd_token::OddToken,
     settings::is_loopback,
 };
 
@@ -107,15 +108,22 @@ impl Provider {
         let metadata = self.metadata().await?;
         let client = self.client(metadata.clone())?;
         let exchange = client.exchange_code(AuthorizationCode::new(code))?;
-        let tokens = exchange.set_pkce_verifier(secrets.verifier).request_async(&self.web).await?;
+        let web = TokenWeb { web: &self.web, odd_token: OnceLock::new() };
+        let tokens = exchange.set_pkce_verifier(secrets.verifier).request_async(&web).await?;
+        let odd_token = web.odd_token.into_inner();
         let id_token = tokens.id_token().context("there is no ID token")?;
         let id_token: IdTokenWithAllClaims = id_token.to_string().parse()?;
 
         // The keys are fetched for each login, so a change of keys takes effect at once.
         let keys = CoreJsonWebKeySet::fetch_async(metadata.jwks_uri(), &self.web).await?;
+        let algorithms = metadata.id_token_signing_alg_values_supported().clone();
         let client = self.client(metadata.set_jwks(keys))?;
         // Some providers list further audiences. The token must then say that it was issued to us.
-        let verifier = client.id_token_verifier().set_other_audience_verifier_fn(|_| true);
+        let mut verifier = client.id_token_verifier().set_other_audience_verifier_fn(|_| true);
+        if let Some(token) = &odd_token {
+            let secret = self.settings.client_secret.as_deref();
+            verifier = token.check_signature(verifier, &algorithms, secret)?;
+        }
         let verified = id_token.claims(&verifier, &secrets.nonce)?;
         let is_ours = match verified.authorized_party() {
             Some(party) => **party == self.settings.client_id,
@@ -134,6 +142,7 @@ impl Provider {
 
         let mut claims = Claims::default();
         claims.add(verified);
+        claims.add(&odd_token.map(|token| token.claims));
         if !claims.are_complete_for(&self.settings)
             && let Ok(request) =
                 client.user_info(tokens.access_token().clone(), Some(subject.clone()))
@@ -199,6 +208,30 @@ impl<'c> AsyncHttpClient<'c> for Web {
             self.check(request.uri().scheme_str().unwrap_or_default())?;
             let limits = Limits::up_to(sizes::PROVIDER_ANSWER);
             Ok(self.client.send(request.map(Into::into), limits).await?.map(Into::into))
+        })
+    }
+}
+
+/// Puts the copy of an [`OddToken`] in its place.
+struct TokenWeb<'w> {
+    web: &'w Web,
+    odd_token: OnceLock<OddToken>,
+}
+
+impl<'c> AsyncHttpClient<'c> for TokenWeb<'_> {
+    type Error = wade_net::Error;
+    type Future = <Web as AsyncHttpClient<'c>>::Future;
+
+    fn call(&'c self, request: HttpRequest) -> Self::Future {
+        Box::pin(async move {
+            let mut answer = self.web.call(request).await?;
+            if let Ok(mut tokens) = serde_json::from_slice::<Value>(answer.body())
+                && let Some(token) = tokens["id_token"].as_str().and_then(OddToken::parse)
+            {
+                tokens["id_token"] = self.odd_token.get_or_init(|| token).copy.to_string().into();
+                *answer.body_mut() = tokens.to_string().into();
+            }
+            Ok(answer)
         })
     }
 }

@@ -59,6 +59,8 @@ const RETRY_SUSPECTS_AFTER: Duration = Duration::from_secs(10);
 const SUSPECTS_TRIED_FIRST: usize = 2;
 /// For the same reason, a round through all suspects follows a pause of this many times its length.
 const PAUSE_PER_ROUND: u32 = 100;
+/// Likewise a round through those that are tried first, while there is nothing else to send.
+const PAUSE_PER_SHORT_ROUND: u32 = 10;
 
 /// Gives an event the form that clients know.
 pub type Present = fn(&View, Arc<Event>) -> Result<Box<RawValue>>;
@@ -130,7 +132,7 @@ impl Feed {
         self.retry_put_aside(saved.put_aside).await?;
         self.send_all(saved.unacknowledged).await?;
 
-        let [mut saved_at, mut retried_at] = [Instant::now(); 2];
+        let [mut saved_at, mut retried_at, mut short_round_due] = [Instant::now(); 3];
         let mut reader = Reader::new(self.appservice.clone(), self.sources.clone(), saved.cursor);
         loop {
             let (has_suspects, mut has_pinged) = (!self.suspects.is_empty(), false);
@@ -147,8 +149,15 @@ impl Feed {
                 let (paused, others) = (self.round_ended.elapsed(), self.suspects.len() as u32 - 1);
                 let is_due =
                     |each: Duration| paused >= RETRY_EVERY.min(others * PAUSE_PER_ROUND * each);
-                let goes_on = |tried, took: Duration| has_pinged || tried > 1 || is_due(took);
+                let started = Instant::now();
+                let at_least = if short_round_due <= started { SUSPECTS_TRIED_FIRST } else { 1 };
+                let goes_on = |tried: usize, took: Duration| {
+                    has_pinged || tried != at_least || is_due(took / tried as u32)
+                };
                 let cleared = self.try_suspects(goes_on).await?;
+                if at_least > 1 {
+                    short_round_due = Instant::now() + PAUSE_PER_SHORT_ROUND * started.elapsed();
+                }
                 self.send_all(cleared).await?;
             }
             if retried_at.elapsed() >= RETRY_EVERY {

@@ -3,6 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use http::StatusCode;
 use ruma::{
     CanonicalJsonObject, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, UserId,
     events::{GlobalAccountDataEventType, RoomAccountDataEventType, StateEventType},
@@ -14,7 +15,7 @@ use wade_account_data::{AccountData, Key};
 use wade_federation::Remote;
 use wade_graph::Membership;
 use wade_http::{MatrixError, Result};
-use wade_push::PushRules;
+use wade_push::{PushRules, require_cheap};
 use wade_rooms::{Room, Rooms};
 use wade_store::{Batch, Store};
 use wade_tasks::{Backoff, Turns, joined, spawn, spawn_worker};
@@ -27,13 +28,19 @@ const BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_min
 pub(crate) struct Successors {
     store: Store,
     rooms: Rooms,
+    remote: Remote,
     account_data: AccountData,
     upgrading: Arc<Turns<OwnedRoomId>>,
 }
 
 impl Successors {
-    pub(crate) fn new(store: Store, rooms: Rooms, account_data: AccountData) -> Self {
-        Self { store, rooms, account_data, upgrading: Turns::new(1).into() }
+    pub(crate) fn new(
+        store: Store,
+        rooms: Rooms,
+        remote: Remote,
+        account_data: AccountData,
+    ) -> Self {
+        Self { store, rooms, remote, account_data, upgrading: Turns::new(1).into() }
     }
 
     /// The room that has replaced `old`, if one of our users is in it. No other upgrade of `old`
@@ -54,29 +61,79 @@ impl Successors {
     ) -> Result<()> {
         let (room, user) = (room.to_owned(), user.to_owned());
         joined(spawn(async move {
-            let is_repeat = self.has_moved_in(user.clone(), room.clone()).await?;
-            memberships.join(&room, &user, via, content).await?;
-            if is_repeat { Ok(()) } else { self.carry_over(&user, &room).await }
+            if self.has_moved_in(user.clone(), room.clone()).await?
+                || self.replaces_none(&room).await?
+            {
+                return memberships.join(&room, &user, via, content).await;
+            }
+            self.owe(&user, &room).await?;
+            if let Err(error) = memberships.join(&room, &user, via, content).await {
+                return self.resume(user, room).await.and(Err(error));
+            }
+            self.carry_over(&user, &room).await
         }))
         .await
     }
 
     /// Whether the user is in the room with their settings, which they may have changed since.
     async fn has_moved_in(&self, user: OwnedUserId, room: OwnedRoomId) -> Result<bool> {
-        let read = move |store: &Store| {
-            Ok(store.has_carried_settings(&user, &room)?
-                && store
-                    .membership(&user, &room)?
-                    .is_some_and(|it| it.membership == Membership::Join))
+        Ok(self.is_joined(user.clone(), room.clone()).await?
+            && self.store.read(move |store| store.has_carried_settings(&user, &room)).await?)
+    }
+
+    async fn is_joined(&self, user: OwnedUserId, room: OwnedRoomId) -> Result<bool> {
+        let record = self.store.read(move |store| store.membership(&user, &room)).await?;
+        Ok(record.is_some_and(|it| it.membership == Membership::Join))
+    }
+
+    /// Of a room that we are not in, only the join will tell.
+    async fn replaces_none(&self, room: &RoomId) -> Result<bool> {
+        let Some(room) = self.rooms.get(room).filter(|it| it.status().is_live()) else {
+            return Ok(false);
         };
-        self.store.read(read).await
+        Ok(room.read(predecessor).await?.is_none())
+    }
+
+    /// Has the next start [carry over](Self::carry_over) the settings, unless that is done by then.
+    pub(super) async fn owe(&self, user: &UserId, new: &RoomId) -> Result<()> {
+        self.save(|batch| batch.add_owed_settings(user, new)).await
+    }
+
+    async fn save(&self, change: impl FnOnce(&mut Batch)) -> Result<()> {
+        let mut batch = Batch::default();
+        change(&mut batch);
+        Ok(self.store.commit(batch).await.map(drop)?)
     }
 
     /// Looks after the joins that a crash or a lost answer cut short.
-    pub(crate) async fn follow_late_joins(self, remote: Remote) {
-        while let Some(join) = remote.next_late_join().await {
+    pub(crate) async fn follow_late_joins(self) {
+        let mut pause = BACKOFF.first;
+        while let Err(error) = self.resume_all().await {
+            tracing::warn!("cannot look for settings that have yet to follow a join: {error}");
+            sleep(pause).await;
+            pause = BACKOFF.after(pause);
+        }
+        while let Some(join) = self.remote.next_late_join().await {
             spawn_worker("carrying settings over", self.clone().keep_trying(join.user, join.room));
         }
+    }
+
+    async fn resume_all(&self) -> Result<()> {
+        for (user, room) in self.store.read(Store::owed_settings).await? {
+            self.resume(user, room).await?;
+        }
+        Ok(())
+    }
+
+    /// For a join whose request has not succeeded. One that is still being made will come as a late join.
+    async fn resume(&self, user: OwnedUserId, room: OwnedRoomId) -> Result<()> {
+        let is_joining = self.remote.is_joining(&room, &user).await?;
+        if self.is_joined(user.clone(), room.clone()).await? {
+            spawn_worker("carrying settings over", self.clone().keep_trying(user, room));
+        } else if !is_joining {
+            self.save(|batch| batch.remove_owed_settings(&user, &room)).await?;
+        }
+        Ok(())
     }
 
     /// For when no client is there to be told of a failure.
@@ -93,16 +150,23 @@ impl Successors {
     }
 
     /// To be called once `user` has entered the room. That stands, even if this fails, and a
-    /// repeated join does the rest.
+    /// repeated join does the rest. A setting for which the user has no space left stays behind.
     pub(super) async fn carry_over(&self, user: &UserId, new: &RoomId) -> Result<()> {
         let carried = async {
-            let Some(old) = self.replaced_by(new, user).await? else { return Ok(()) };
+            let Some(old) = self.replaced_by(new, user).await? else {
+                return self.save(|batch| batch.remove_owed_settings(user, new)).await;
+            };
             let tags = self.carry_tags(user, &old, new).await;
             let direct = self.carry_direct(user, &old, new).await;
-            self.carry_push_rules(user, &old, new).await.and(tags).and(direct)?;
-            let mut batch = Batch::default();
-            batch.add_carried_settings(user, new);
-            Ok(self.store.commit(batch).await.map(drop)?)
+            for outcome in [self.carry_push_rules(user, &old, new).await, tags, direct] {
+                match outcome {
+                    Err(error) if error.status() == StatusCode::PAYLOAD_TOO_LARGE => {
+                        tracing::info!(room = %new, %user, "a setting stays behind: {error}");
+                    }
+                    outcome => outcome?,
+                }
+            }
+            self.save(|batch| batch.add_carried_settings(user, new)).await
         };
         carried.await.map_err(|error: MatrixError| {
             let why = "The room is joined, but some settings of the old one have not followed";
@@ -154,7 +218,11 @@ impl Successors {
         if !copy_rules(&mut push_rules.get(user).await?, old, new) {
             return Ok(());
         }
-        push_rules.edit(user, |rules| Ok(_ = copy_rules(rules, old, new))).await
+        let copy = |rules: &mut Ruleset| {
+            copy_rules(rules, old, new);
+            require_cheap(rules).map_err(|error| MatrixError::too_large(error.message()))
+        };
+        push_rules.edit(user, copy).await
     }
 }
 

@@ -86,6 +86,7 @@ pub(crate) async fn upgrade(
         results.into_iter().try_for_each(|sent| sent.map(drop))?;
         state_wait.set_state(&new, plan.levels).await?;
 
+        successors.owe(&user, new.id()).await?;
         let tombstone =
             json!({ "body": "This room has been replaced", "replacement_room": new.id() });
         state_wait.send(&old, draft(&user, Kind::RoomTombstone, tombstone), None).await?;

@@ -56,6 +56,37 @@ async fn an_edu_that_replaces_one_in_flight_is_still_sent() {
 }
 
 #[tokio::test]
+async fn a_readers_latest_receipt_is_owed_until_it_is_taken() {
+    let folder = TempDir::new().unwrap();
+    let queue = open(&folder).await;
+    let read = async |event: &str| {
+        let receipt = Receipt {
+            room_id: ruma::owned_room_id!("!room:a.test"),
+            user_id: user_id!("@ada:a.test").to_owned(),
+            is_private: false,
+            thread: None,
+            event_id: event.to_owned(),
+            log_index: None,
+            time: 1,
+        };
+        let mut batch = Batch::default();
+        batch.set_receipt(&receipt, None);
+        queue.commit_receipt(batch, &receipt, [peer().to_owned()].into()).await.unwrap();
+        queue.next(peer()).await.unwrap()
+    };
+    let owed = || {
+        let owed = queue.store.owed_receipts(peer(), queue.store.position(), 10).unwrap();
+        Vec::from_iter(owed.into_iter().map(|(_, receipt)| receipt.event_id))
+    };
+    let (first, second) = (read("$first").await, read("$second").await);
+
+    queue.remove(peer(), &first).await.unwrap();
+    assert_eq!(owed(), ["$second"]);
+    queue.remove(peer(), &second).await.unwrap();
+    assert_eq!(owed(), [""; 0]);
+}
+
+#[tokio::test]
 async fn equal_edus_that_are_sent_twice_are_not_taken_for_a_repeat() {
     let folder = TempDir::new().unwrap();
     let (queue, mut identities) = (open(&folder).await, BTreeSet::new());

@@ -5,6 +5,9 @@
 //! still in that room's state. A leave, a rejoin and a correction each end it, without any work
 //! when they happen. So does a newly shared room: the server may have been set up afresh, and then
 //! knows nothing of the old one.
+//!
+//! Such a server's join looks like a change of name. So after one the keys are asked for again, but the
+//! copy still serves if no answer comes.
 
 use std::sync::Arc;
 
@@ -12,9 +15,9 @@ use parking_lot::Mutex;
 use quick_cache::{Weighter, unsync::Cache};
 use ruma::{OwnedUserId, UserId};
 use tokio::time::Instant;
-use wade_graph::{Entry, Membership, Slot};
+use wade_graph::{Entry, Graph, Membership, Slot};
 use wade_limits::encryption as limits;
-use wade_rooms::{Result, Room};
+use wade_rooms::{Result, Room, View};
 use wade_store::StreamPosition;
 
 use super::tracking::came_after_our_join;
@@ -22,15 +25,24 @@ use crate::user_keys::UserKeys;
 
 /// Roughly what an entry takes beside its keys.
 const ENTRY_BYTES: usize = 512;
+/// How many changes of name are followed back to the join that a copy was kept with.
+const MAX_RENAMES: usize = 64;
+
+/// Whether a copy is used after a join that has followed another.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Renames {
+    EndIt,
+    AreIgnored,
+}
 
 #[derive(Clone)]
 pub(super) struct RemoteKeys(Arc<Mutex<Cache<OwnedUserId, Held, ByBytes>>>);
 
 #[derive(Clone)]
 struct Held {
-    shared_room: Arc<SharedRoom>,
-    /// `None` while they are being fetched.
-    keys: Option<Arc<UserKeys>>,
+    /// That of the latest [`Vacancy`].
+    reserved: Arc<SharedRoom>,
+    copy: Option<(Arc<SharedRoom>, Arc<UserKeys>)>,
     bytes: usize,
 }
 
@@ -56,12 +68,17 @@ impl RemoteKeys {
     }
 
     /// `rooms` are those that the asker has joined. This blocks.
-    pub(super) fn get(&self, rooms: &[Room], user: &UserId) -> Result<Option<UserKeys>> {
-        let held = self.0.lock().get(user).cloned();
-        match held {
-            Some(Held { shared_room, keys: Some(keys), .. })
-                if shared_room.still_holds()?
-                    && !has_entered_any(rooms, user, shared_room.position)? =>
+    pub(super) fn get(
+        &self,
+        rooms: &[Room],
+        user: &UserId,
+        renames: Renames,
+    ) -> Result<Option<UserKeys>> {
+        let copy = self.0.lock().get(user).and_then(|held| held.copy.clone());
+        match copy {
+            Some((shared_room, keys))
+                if shared_room.still_holds(renames)?
+                    && !has_entered_any(rooms, user, shared_room.position, renames)? =>
             {
                 Ok(Some(UserKeys::clone(&keys)))
             }
@@ -79,8 +96,9 @@ impl RemoteKeys {
         let mut shared =
             rooms.iter().filter_map(|room| SharedRoom::find(room, asker, user).transpose());
         let Some(shared_room) = shared.next().transpose()?.map(Arc::new) else { return Ok(None) };
-        let held = Held { shared_room: shared_room.clone(), keys: None, bytes: 0 };
-        self.0.lock().insert(user.to_owned(), held);
+        let mut cache = self.0.lock();
+        let (copy, bytes) = cache.peek(user).map_or((None, 0), |it| (it.copy.clone(), it.bytes));
+        cache.insert(user.to_owned(), Held { reserved: shared_room.clone(), copy, bytes });
         Ok(Some(Vacancy { cache: self.clone(), user: user.to_owned(), shared_room }))
     }
 
@@ -93,8 +111,9 @@ impl Vacancy {
     pub(crate) fn fill(self, keys: UserKeys) {
         let Self { cache, user, shared_room } = self;
         let (bytes, mut cache) = (keys.bytes(), cache.0.lock());
-        if cache.peek(&user).is_some_and(|held| Arc::ptr_eq(&held.shared_room, &shared_room)) {
-            cache.insert(user, Held { shared_room, keys: Some(keys.into()), bytes });
+        if cache.peek(&user).is_some_and(|held| Arc::ptr_eq(&held.reserved, &shared_room)) {
+            let copy = Some((shared_room.clone(), keys.into()));
+            cache.insert(user, Held { reserved: shared_room, copy, bytes });
         }
     }
 }
@@ -119,10 +138,11 @@ impl SharedRoom {
         }))
     }
 
-    fn still_holds(&self) -> Result<bool> {
+    fn still_holds(&self, renames: Renames) -> Result<bool> {
         let view = self.room.view();
         for join in self.joins {
-            if view.status().state.known().get(&view, join.slot)? != Some(join) {
+            let now = view.status().state.known().get(&view, join.slot)?;
+            if !is_same_stay(&view, Some(join), now, renames)? {
                 return Ok(false);
             }
         }
@@ -131,7 +151,12 @@ impl SharedRoom {
 }
 
 /// Whether `user` has a join in one of `rooms` that they did not have at `position`.
-fn has_entered_any(rooms: &[Room], user: &UserId, position: StreamPosition) -> Result<bool> {
+fn has_entered_any(
+    rooms: &[Room],
+    user: &UserId,
+    position: StreamPosition,
+    renames: Renames,
+) -> Result<bool> {
     let may_have = |room: &&Room| {
         let watcher = room.watch();
         let status = watcher.borrow();
@@ -141,12 +166,28 @@ fn has_entered_any(rooms: &[Room], user: &UserId, position: StreamPosition) -> R
         let now = view.status().state.known().get(&view, Slot::member(user))?;
         if let Some(join) = now.filter(|member| member.membership == Some(Membership::Join)) {
             let then = view.mark(position)?.map(|mark| mark.state.known().get(&view, join.slot));
-            if then.transpose()?.flatten() != Some(join) {
+            if !is_same_stay(&view, then.transpose()?.flatten(), now, renames)? {
                 return Ok(true);
             }
         }
     }
     Ok(false)
+}
+
+/// Whether two member events of a user are the same, or are joins with only joins between them.
+fn is_same_stay(
+    view: &View,
+    then: Option<Entry>,
+    now: Option<Entry>,
+    renames: Renames,
+) -> Result<bool> {
+    let Some((then, now)) = then.zip(now) else { return Ok(false) };
+    if then == now || renames == Renames::EndIt {
+        return Ok(then == now);
+    }
+    let line = view.member_line(view.event(now.event)?, MAX_RENAMES)?;
+    let mut joins = line.iter().take_while(|it| it.membership() == Some(Membership::Join));
+    Ok(joins.any(|it| it.index == then.event))
 }
 
 #[derive(Clone)]

@@ -30,7 +30,7 @@ pub use self::changes::{DeviceListChanges, PartialRooms, Window, members_to_fetc
 pub(crate) use self::updates::{NO_SUCH_DEVICE, no_such_device};
 use self::{
     announcer::Announcer,
-    cache::{RemoteKeys, Vacancy},
+    cache::{RemoteKeys, Renames, Vacancy},
     incoming::Incoming,
 };
 use crate::{peers::ByUser, user_keys::UserKeys};
@@ -124,7 +124,7 @@ impl DeviceLists {
             }
             let joined = &tracking::joined_rooms(store, &lists.rooms, &asker)?;
             for user in users {
-                if let Some(keys) = lists.remote_keys.get(joined, &user)? {
+                if let Some(keys) = lists.remote_keys.get(joined, &user, Renames::EndIt)? {
                     found.insert(user, keys);
                     continue;
                 }
@@ -132,6 +132,25 @@ impl DeviceLists {
                 missing.insert(user, vacancy);
             }
             Ok((found, missing))
+        };
+        self.store.read(look_up).await
+    }
+
+    /// For `users` whose servers have failed: the copies that only a change of name has put in doubt.
+    pub(crate) async fn cached_before_renames(
+        &self,
+        asker: &UserId,
+        users: Vec<OwnedUserId>,
+    ) -> Result<ByUser<UserKeys>> {
+        let (lists, asker) = (self.clone(), asker.to_owned());
+        let look_up = move |store: &Store| {
+            let (joined, mut found) =
+                (tracking::joined_rooms(store, &lists.rooms, &asker)?, ByUser::new());
+            for user in users {
+                let keys = lists.remote_keys.get(&joined, &user, Renames::AreIgnored)?;
+                found.extend(keys.map(|keys| (user, keys)));
+            }
+            Ok(found)
         };
         self.store.read(look_up).await
     }

@@ -71,7 +71,7 @@ impl IdentityKeys {
         self.store.read(answer).await
     }
 
-    /// The keys of other servers' users. Those whose servers fail are left out.
+    /// The keys of other servers' users. Those whose servers fail are left out, unless we have a copy.
     pub(super) async fn of_remote(
         &self,
         asker: &UserId,
@@ -89,6 +89,11 @@ impl IdentityKeys {
                 }
                 found.insert(user, keys);
             }
+        }
+        missing.retain(|user, _| failures.contains_key(user.server_name()));
+        if !missing.is_empty() {
+            let users = missing.into_keys().collect();
+            found.extend(self.device_lists.cached_before_renames(asker, users).await?);
         }
         Ok((found, failures))
     }

@@ -115,8 +115,6 @@ known_issues! { restores:
 }
 
 known_issues! { everyday_use:
-    a_user_with_full_push_rules_can_join_an_upgraded_room
-        => "Bob is in the room, and his joins gave",
     a_redacted_join_in_version_8_does_not_split_the_members
         => "s later the newcomer lacks the members",
 }
@@ -353,6 +351,7 @@ fixed! { encryption:
 }
 
 fixed! { clients:
+    a_user_with_full_push_rules_can_join_an_upgraded_room,
     a_repeated_join_does_not_mute_an_upgraded_room_again,
     a_preview_names_no_image_that_the_cache_has_dropped,
     presence_denies_no_shared_room_during_partial_state,
@@ -378,8 +377,6 @@ fixed! { clients:
 }
 
 known_issues! { catching_up:
-    a_bad_item_holds_up_nothing_after_a_bridges_outage
-        => "the bridge lacks three good messages",
     a_rejoin_shows_a_running_sync_no_old_ban
         => "after the new invite, her sync had the room under",
 }
@@ -387,6 +384,7 @@ known_issues! { catching_up:
 fixed! { bridges:
     a_rejoin_sends_a_bridge_no_old_ban_again,
     an_outage_that_ends_during_a_retry_ends_in_order,
+    a_bad_item_holds_up_nothing_after_a_bridges_outage,
     a_join_during_a_bridges_outage_keeps_back_no_message,
     a_bridge_is_told_of_a_returning_users_new_device,
     a_bridge_can_count_its_one_time_keys,

@@ -116,8 +116,8 @@ impl Engine {
         if let Some(row) = self.row_of(index)?.filter(|row| row.display != Display::Hidden) {
             // Clients have it blank, and no timeline may repeat it.
             self.gap_notices.owe(row.log_index);
-            if !had_target && event.redacts(self.version).is_some() {
-                // Bridges were not given it at all.
+            if !had_target && event.state_key().is_none() {
+                // Bridges have a message blank, and were not given a redaction without a target at all.
                 self.buffer.batch.add_reinstatement(self.buffer.cache.number, row.log_index);
                 self.log.count_correction();
             }

@@ -132,6 +132,26 @@ async fn it_gets_a_message_that_comes_after_its_senders_next() {
     }
 }
 
+#[tokio::test]
+async fn it_gets_a_blank_message_again_when_that_comes_whole() {
+    let scene = Scene::new("").await;
+    let Scene { world, server, bridge, ada, .. } = &scene;
+    let ((room, _), peer) = (scene.bridged_room().await, Puppet::new(world).await);
+    let pen = Pen::of(&peer, server, ada, &room).await;
+    let message = pen.message("Whole", &ada.say(&room, "Welcome").await);
+    let mut blank = pdu(&message);
+    blank["content"] = json!({});
+    push(&peer, server, &[blank]).await.ok();
+    assert_eq!(bridge.receives_event(message.id().as_str()).await["content"], json!({}));
+
+    push(&peer, server, &[pdu(&message)]).await.ok();
+
+    bridge.receives("events", |it| it["content"]["body"] == "Whole").await;
+    push(&peer, server, &[pdu(&message)]).await.ok();
+    bridge.receives_event(&ada.say(&room, "Last").await).await;
+    assert_eq!(bridge.messages(), ["Welcome", "Whole", "Last"]);
+}
+
 /// Until it has taken the second, this bridge answers just as one that can never take the first.
 #[tokio::test]
 #[should_panic(expected = "known issue: an event overtakes another at the end of an outage")]

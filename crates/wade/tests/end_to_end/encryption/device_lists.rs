@@ -365,3 +365,41 @@ async fn a_change_is_announced_once_the_database_no_longer_fails_on_that() {
 
     peer.is_sent_edu_with("despite the fault").await;
 }
+
+/// Bob has these member events after we have copied his keys, and then his server dies.
+async fn key_during_an_outage_after(memberships: &[&str]) -> Option<String> {
+    let world = World::new();
+    let (home, (mut away, gate)) = tokio::join!(world.wade(), world.gated_wade());
+    let (ada, bob) = (home.user("ada").await, away.user("bob").await);
+    let (room, mut syncs) = (encrypted_room(&ada).await, Syncs::from_now(&ada).await);
+    bob.join(&room, home.name()).await;
+    bob.state(&room).await;
+    away.user("cleo").await.join(&room, home.name()).await;
+    upload_device_keys(&bob, "first").await;
+    learns_key(&mut syncs, &bob, "first").await;
+    let has_a_copy = async || {
+        let asked = count(&gate, "/user/keys/query");
+        key_of(&ada, &bob).await.filter(|_| count(&gate, "/user/keys/query") == asked)
+    };
+    eventually("the keys come from our copy", has_a_copy).await;
+
+    let path = format!("/rooms/{room}/state/m.room.member/{}", bob.id);
+    for membership in memberships {
+        let sent =
+            bob.put(&path, json!({ "membership": membership, "displayname": "Robert" })).await;
+        ada.sees(&room, &sent.text("event_id")).await;
+    }
+    away.kill();
+    key_of(&ada, &bob).await;
+    key_of(&ada, &bob).await
+}
+
+#[tokio::test]
+async fn a_renamed_users_keys_are_given_while_their_server_is_down() {
+    assert_eq!(key_during_an_outage_after(&["join"]).await.as_deref(), Some("first"));
+}
+
+#[tokio::test]
+async fn keys_from_before_a_users_absence_are_not_given_while_their_server_is_down() {
+    assert_eq!(key_during_an_outage_after(&["leave", "join"]).await, None);
+}

@@ -64,7 +64,6 @@ impl Partial {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a peer that is down misses receipts")]
 async fn the_furthest_receipt_of_each_thread_waits_for_a_peer_that_is_down() {
     let world = World::new();
     let (mut hub, peer) = tokio::join!(world.wade(), Puppet::new(&world));
@@ -82,11 +81,27 @@ async fn the_furthest_receipt_of_each_thread_waits_for_a_peer_that_is_down() {
     hub.crash_and_restart().await;
     peer.come_back();
 
-    let later = json!({ "messages": { peer.user().as_str(): { "*": {} } } });
-    ada.put("/sendToDevice/org.example.later/1", later).await.ok();
-    let sent = Value::from(peer.is_sent_edu_with("org.example.later").await).to_string();
-    assert!(sent.contains(&third), "known issue: a peer that is down misses receipts");
-    assert!(sent.contains(&second) && !sent.contains(&first), "{sent}");
+    peer.is_sent_edu_with(&second).await;
+    let sent = Value::from(peer.is_sent_edu_with(&third).await).to_string();
+    assert!(!sent.contains(&first), "{sent}");
+}
+
+#[tokio::test]
+async fn a_receipt_reaches_a_peer_that_was_being_restarted() {
+    let world = World::new();
+    let (hub, peer) = tokio::join!(world.wade(), Puppet::new(&world));
+    let ada = hub.user("ada").await;
+    let room = ada.create_public_room().await;
+    peer.join(&room, hub.name()).await;
+    let said = ada.say(&room, "One").await;
+    peer.is_pushed(|event| event["content"]["body"] == "One").await;
+    peer.go_down();
+    ada.reads(&room, "m.read", &said, json!({})).await.ok();
+    peer.refuses_a_transaction().await;
+
+    peer.come_back();
+
+    peer.is_sent_edu_with(&said).await;
 }
 
 #[tokio::test]
@@ -318,7 +333,6 @@ async fn a_server_whose_invented_readers_fill_the_disk_is_refused_until_the_stat
 
 /// The user who joined would not do as a reader: only receipts of users unknown to the state are charged.
 #[tokio::test]
-#[should_panic(expected = "known issue: one server's invented readers have another refused")]
 async fn a_server_whose_invented_readers_fill_the_disk_takes_nothing_from_another() {
     let world = World::new();
     let honest = Puppet::new(&world).await;
@@ -329,7 +343,6 @@ async fn a_server_whose_invented_readers_fill_the_disk_takes_nothing_from_anothe
     let read = scene.read_on(&honest, ["second".into()]);
     let status = offer_edu(&honest, &scene.home, "m.receipt", &read).await.status;
 
-    assert!(status != 429, "known issue: one server's invented readers have another refused");
     assert_eq!(status, 200);
 }
 

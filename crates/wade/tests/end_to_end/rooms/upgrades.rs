@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use wade_store::{Database, Sqlite};
 
-use crate::harness::{User, World, escape, eventually, texts};
+use crate::harness::{Server, User, World, escape, eventually, texts};
 
 async fn upgrade(user: &User, room: &str, version: &str) -> String {
     let body = json!({ "new_version": version });
@@ -194,6 +194,18 @@ async fn our_alias_and_directory_follow_an_upgrade_elsewhere_whether_we_join_bef
 }
 
 /// A trigger makes the database fail on a room's account data.
+const FAULT_ON_TAGS: &str =
+    "CREATE TRIGGER fault BEFORE INSERT ON account_data WHEN NEW.room_id LIKE '!%'
+     BEGIN SELECT RAISE(ABORT, 'fault'); END";
+
+async fn restart_after(hub: &mut Server, sql: &'static str) {
+    hub.kill();
+    let database = Sqlite::open(&hub.data_dir().join(Sqlite::FILE)).unwrap();
+    database.transaction(&mut |it| it.execute(sql, &[])).unwrap();
+    drop(database);
+    hub.start().await;
+}
+
 #[tokio::test]
 async fn a_join_whose_settings_cannot_follow_says_so_and_a_repeat_brings_them() {
     let mut hub = World::on_sqlite().wade().await;
@@ -205,24 +217,32 @@ async fn a_join_whose_settings_cannot_follow_says_so_and_a_repeat_brings_them() 
     bob.put(&format!("{}/m.favourite", tags(&old)), json!({})).await.ok();
     bob.put(&rule(&old), json!({ "actions": [] })).await.ok();
     let (new, via) = (upgrade(&ada, &old, "12").await, hub.name().to_owned());
-    let mut restart_after = async |sql| {
-        hub.kill();
-        let database = Sqlite::open(&hub.data_dir().join(Sqlite::FILE)).unwrap();
-        database.transaction(&mut |it| it.execute(sql, &[])).unwrap();
-        drop(database);
-        hub.start().await;
-    };
-    restart_after(
-        "CREATE TRIGGER fault BEFORE INSERT ON account_data WHEN NEW.room_id LIKE '!%'
-         BEGIN SELECT RAISE(ABORT, 'fault'); END",
-    )
-    .await;
+    restart_after(&mut hub, FAULT_ON_TAGS).await;
 
     let answer = bob.try_join(&new, &via).await.body;
     assert!(answer["error"].to_string().contains("have not followed"), "{answer}");
     bob.get(&rule(&new)).await.ok();
 
-    restart_after("DROP TRIGGER fault").await;
+    restart_after(&mut hub, "DROP TRIGGER fault").await;
     bob.join(&new, &via).await;
     assert_eq!(bob.get(&tags(&new)).await.ok()["tags"], json!({ "m.favourite": {} }));
+}
+
+/// The fault leaves the disk as a crash would that came between the join and the copying.
+#[tokio::test]
+async fn settings_follow_a_join_though_the_server_crashed_before_it_copied_them() {
+    let mut hub = World::on_sqlite().wade().await;
+    let (ada, bob) = (hub.user("ada").await, hub.user("bob").await);
+    let old = ada.create_public_room().await;
+    bob.join(&old, hub.name()).await;
+    let tags = |room: &str| format!("/user/{}/rooms/{room}/tags", bob.id);
+    bob.put(&format!("{}/m.favourite", tags(&old)), json!({})).await.ok();
+    let (new, via) = (upgrade(&ada, &old, "12").await, hub.name().to_owned());
+    restart_after(&mut hub, FAULT_ON_TAGS).await;
+    assert_ne!(bob.try_join(&new, &via).await.status, 200);
+
+    restart_after(&mut hub, "DROP TRIGGER fault").await;
+
+    let has_followed = async || bob.get(&tags(&new)).await.ok()["tags"].get("m.favourite").cloned();
+    eventually("the tag has followed", has_followed).await;
 }

@@ -1,7 +1,7 @@
 //! Ways to log in as somebody else, or to log somebody in as oneself.
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{Browser, CLIENT, Setup, parameter};
 use crate::harness::escape;
@@ -49,6 +49,19 @@ async fn neither_a_code_nor_a_login_token_works_twice() {
 
 #[tokio::test]
 async fn an_id_token_counts_only_from_our_provider_for_us_and_for_this_login() {
+    only_the_right_id_token_counts(json!("en")).await;
+}
+
+#[tokio::test]
+async fn an_id_token_with_a_claim_of_an_odd_type_is_checked_like_any_other() {
+    only_the_right_id_token_counts(json!({ "language": "en" })).await;
+}
+
+async fn only_the_right_id_token_counts(locale: Value) {
+    let with_locale = |mut claims: Value| {
+        claims["locale"] = locale.clone();
+        claims
+    };
     let setup = Setup::start(json!({})).await;
     let wrong = [
         json!({ "iss": setup.other.issuer }),
@@ -62,18 +75,22 @@ async fn an_id_token_counts_only_from_our_provider_for_us_and_for_this_login() {
         json!({ "userinfo": { "sub": "another" } }),
     ];
     for claims in wrong {
-        setup.sign_on(CLIENT, claims).await.refused(502, UNCONFIRMED);
+        setup.sign_on(CLIENT, with_locale(claims)).await.refused(502, UNCONFIRMED);
     }
 
     let (mut browser, request) = setup.begin("oidc", CLIENT).await;
-    let wrong_key = setup.other.answer(&request, json!({ "iss": setup.provider.issuer }));
+    let wrong_key =
+        setup.other.answer(&request, with_locale(json!({ "iss": setup.provider.issuer })));
     let [signed, unsigned] =
         ["EdDSA", "none"].map(|it| BASE64.encode(json!({ "alg": it }).to_string()));
     let no_key = wrong_key.rsplit_once('.').unwrap().0.replace(&signed, &unsigned) + ".";
     for answer in [wrong_key, no_key] {
         browser.get(&answer).await.refused(502, UNCONFIRMED);
     }
-    setup.sign_on(CLIENT, json!({ "aud": ["wade", "wiki"], "azp": "wade" })).await.location();
+    setup
+        .sign_on(CLIENT, with_locale(json!({ "aud": ["wade", "wiki"], "azp": "wade" })))
+        .await
+        .location();
 }
 
 /// A hostile provider passes the browser on to an honest one, in the hope of being sent that one's code.

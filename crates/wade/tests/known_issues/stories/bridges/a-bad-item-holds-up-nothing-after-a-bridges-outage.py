@@ -1,9 +1,6 @@
 """Q100: an item that a bridge refuses holds up nothing else.
 A bridge takes half a second to fail on one message, always. During a short outage of its database it also gives 500 for the next three. Then it is
 well, and the room is quiet. Those three do not come for minutes. In the control the first message is harmless.
-
-Cause: `Feed::follow` (appservices/feed/mod.rs) retries only the first suspect, and the others after others * 100 * the time that
-the first took, up to an hour. `send_all` tries two, because "an outage may begin with a bad item".
 """
 
 import asyncio

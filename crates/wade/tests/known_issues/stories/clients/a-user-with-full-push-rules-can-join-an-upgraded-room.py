@@ -1,8 +1,6 @@
 """Q80: existing clients work unchanged, and a join that was made is not reported as refused.
 Bob's push rules are at their bound. He joins the successor of a room that he has muted. He is in it, but the join is answered
 with a 4xx, and so is every repeat. In the control his rules have room.
-
-Cause: `Successors::carry_over` (client/rooms/successors.rs) now fails the request for any error, also one that no repeat can mend.
 """
 
 from _chat import CONTROL, one_server, room_of
