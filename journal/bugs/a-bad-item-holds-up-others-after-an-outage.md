@@ -10,4 +10,4 @@
 
 **The cost.** A bridge that comes back between those two requests gets the second first.
 
-**The test.** `a_bad_item_holds_up_nothing_after_a_bridges_outage`.
+**The test.** `a_bad_item_holds_up_nothing_after_a_bridges_outage`. `two_bad_items_hold_up_nothing_after_a_bridges_outage` is expected to fail.

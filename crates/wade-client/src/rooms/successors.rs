@@ -7,7 +7,7 @@ use http::StatusCode;
 use ruma::{
     CanonicalJsonObject, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, UserId,
     events::{GlobalAccountDataEventType, RoomAccountDataEventType, StateEventType},
-    push::{PushCondition, Ruleset},
+    push::{ConditionalPushRule, PushCondition, Ruleset, ScalarJsonValue},
 };
 use serde_json::{Map, Value};
 use tokio::{sync::OwnedSemaphorePermit, time::sleep};
@@ -236,27 +236,47 @@ pub(super) async fn successor_of(rooms: &Rooms, old: &Room) -> Result<Option<Roo
     Ok(agrees.then_some(new))
 }
 
-/// Copies the two rules that clients name after a room: a room rule, and the override that mutes it.
-/// Says whether there was any to copy.
+/// Copies the rules that are about the room `old`. Says whether there was any to copy.
 fn copy_rules(rules: &mut Ruleset, old: &RoomId, new: &RoomId) -> bool {
     let mut has_copied = false;
     if let Some(mut rule) = rules.room.get(old.as_str()).cloned() {
         rule.rule_id = new.to_owned();
         has_copied |= rules.room.insert(rule);
     }
-    if !rules.override_.contains(new.as_str())
-        && let Some((at, rule)) = rules.override_.get_full(old.as_str())
-    {
-        let mut rule = rule.clone();
-        rule.rule_id = new.to_string();
-        for condition in &mut rule.conditions {
-            if let PushCondition::EventMatch(it) = condition
-                && it.pattern == old.as_str()
-            {
-                it.pattern = new.to_string();
+    for list in [&mut rules.override_, &mut rules.underride] {
+        for at in (0..list.len()).rev() {
+            if let Some(copy) = copy_rule(&list[at], old, new).filter(|it| !list.contains(it)) {
+                has_copied |= list.shift_insert(at, copy);
             }
         }
-        has_copied |= rules.override_.shift_insert(at, rule);
     }
     has_copied
+}
+
+/// `None` unless a condition of `rule` asks for the room `old`.
+fn copy_rule(
+    rule: &ConditionalPushRule,
+    old: &RoomId,
+    new: &RoomId,
+) -> Option<ConditionalPushRule> {
+    let (mut copy, mut is_about_old) = (rule.clone(), false);
+    for condition in &mut copy.conditions {
+        let (key, room) = match condition {
+            PushCondition::EventMatch(it) => (&it.key, &mut it.pattern),
+            PushCondition::EventPropertyIs(it) => match &mut it.value {
+                ScalarJsonValue::String(value) => (&it.key, value),
+                _ => continue,
+            },
+            _ => continue,
+        };
+        if key == "room_id" && room == old.as_str() {
+            (*room, is_about_old) = (new.to_string(), true);
+        }
+    }
+    // Clients look for the rule that mutes a room under that room's ID.
+    copy.rule_id = match rule.rule_id.contains(old.as_str()) {
+        true => rule.rule_id.replace(old.as_str(), new.as_str()),
+        false => format!("{}-{new}", rule.rule_id),
+    };
+    is_about_old.then_some(copy)
 }

@@ -377,6 +377,8 @@ fixed! { clients:
 }
 
 known_issues! { catching_up:
+    two_bad_items_hold_up_nothing_after_a_bridges_outage
+        => "the bridge lacks three good messages",
     a_rejoin_shows_a_running_sync_no_old_ban
         => "after the new invite, her sync had the room under",
 }

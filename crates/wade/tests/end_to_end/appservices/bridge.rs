@@ -157,6 +157,12 @@ impl Bridge {
         transactions.iter().filter_map(|body| body[list].as_array()).flatten().cloned().collect()
     }
 
+    /// The length of [`Self::all`]. It copies nothing, since the bridge answers on the caller's thread.
+    pub(crate) fn count(&self, list: &str) -> usize {
+        let record = self.record.lock().unwrap();
+        record.transactions.iter().filter_map(|(_, body)| body[list].as_array()).map(Vec::len).sum()
+    }
+
     pub(crate) async fn receives(&self, list: &str, is_it: impl Fn(&Value) -> bool) -> Value {
         let find = async || self.all(list).into_iter().find(&is_it);
         eventually(&format!("the bridge gets what is expected in `{list}`"), find).await

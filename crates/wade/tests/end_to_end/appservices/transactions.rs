@@ -438,8 +438,9 @@ async fn after_an_outage_it_is_sent_any_number_of_receipts() {
     peer.put(server.name(), "/_matrix/federation/v1/send/1", body.to_string()).await.ok();
     bridge.set_failing(false);
 
-    let has_all = async || (bridge.all("ephemeral").len() == count).then_some(());
-    eventually("it has each receipt once", has_all).await;
+    let has_all = async || (bridge.count("ephemeral") >= count).then_some(());
+    eventually("it has each receipt", has_all).await;
+    assert_eq!(bridge.all("ephemeral").len(), count);
 }
 
 #[tokio::test]

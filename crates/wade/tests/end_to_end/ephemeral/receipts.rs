@@ -332,17 +332,32 @@ async fn a_server_whose_invented_readers_fill_the_disk_is_refused_until_the_stat
 }
 
 /// The user who joined would not do as a reader: only receipts of users unknown to the state are charged.
-#[tokio::test]
-async fn a_server_whose_invented_readers_fill_the_disk_takes_nothing_from_another() {
+async fn answer_to_honest_readers_after_invented_ones(readers: usize) -> u16 {
     let world = World::new();
     let honest = Puppet::new(&world).await;
     let mut scene = Partial::with_other_peers(world, &[&honest]).await;
     send_edu(&honest, &scene.home, "m.receipt", scene.read_on(&honest, ["first".into()])).await;
     scene.fill_the_disk_with_invented_readers().await;
 
-    let read = scene.read_on(&honest, ["second".into()]);
-    let status = offer_edu(&honest, &scene.home, "m.receipt", &read).await.status;
+    let read = scene.read_on(&honest, (0..readers).map(|number| number.to_string()));
+    offer_edu(&honest, &scene.home, "m.receipt", &read).await.status
+}
 
+#[tokio::test]
+async fn a_server_whose_invented_readers_fill_the_disk_takes_nothing_from_another() {
+    assert_eq!(answer_to_honest_readers_after_invented_ones(1).await, 200);
+}
+
+#[tokio::test]
+#[should_panic(
+    expected = "known issue: one server's invented readers have a very large one refused"
+)]
+async fn invented_readers_that_fill_the_disk_take_nothing_from_a_very_large_server() {
+    let status = answer_to_honest_readers_after_invented_ones(6000).await;
+    assert!(
+        status != 429,
+        "known issue: one server's invented readers have a very large one refused"
+    );
     assert_eq!(status, 200);
 }
 

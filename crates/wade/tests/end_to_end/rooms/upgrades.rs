@@ -193,6 +193,35 @@ async fn our_alias_and_directory_follow_an_upgrade_elsewhere_whether_we_join_bef
     }
 }
 
+#[tokio::test]
+async fn every_push_rule_with_a_condition_on_the_room_follows_whatever_its_name() {
+    let hub = World::new().wade().await;
+    let (ada, bob) = (hub.user("ada").await, hub.user("bob").await);
+    let old = ada.create_public_room().await;
+    bob.join(&old, hub.name()).await;
+    let matching =
+        |room: &str| json!([{ "kind": "event_match", "key": "room_id", "pattern": room }]);
+    let equal =
+        |room: &str| json!([{ "kind": "event_property_is", "key": "room_id", "value": room }]);
+    let path = |rule: &str| format!("/pushrules/global/{rule}");
+    for (rule, conditions) in [
+        (&*format!("override/mute-{old}"), matching(&old)),
+        ("underride/quiet", equal(&old)),
+        ("override/other", matching("!other:a.test")),
+    ] {
+        bob.put(&path(rule), json!({ "actions": [], "conditions": conditions })).await.ok();
+    }
+
+    let new = upgrade(&ada, &old, "12").await;
+    bob.join(&new, hub.name()).await;
+
+    let conditions = async |rule: &str| bob.get(&path(rule)).await.ok()["conditions"].clone();
+    assert_eq!(conditions(&format!("override/mute-{new}")).await, matching(&new));
+    assert_eq!(conditions(&format!("underride/quiet-{new}")).await, equal(&new));
+    assert_eq!(conditions("underride/quiet").await, equal(&old));
+    bob.get(&path(&format!("override/other-{new}"))).await.refused(404, "M_NOT_FOUND");
+}
+
 /// A trigger makes the database fail on a room's account data.
 const FAULT_ON_TAGS: &str =
     "CREATE TRIGGER fault BEFORE INSERT ON account_data WHEN NEW.room_id LIKE '!%'
