@@ -14,7 +14,7 @@ For wade-resync, wade-delivery and wade-federation it has the constants that cut
 | `CROWD` | the state is flagged | yes |
 | repair's `MAX_PAGES` | the next visit goes on | yes |
 | `MAX_EVENTS` of a large answer | an error | yes |
-| `MAX_WAIT_IN_ROWS`, for a server that we never counted into a closed room | we do not tell it that its join lost | no |
+| `MAX_WAIT_IN_ROWS`, for a server that we never counted into a closed room | it is [shown the event that first kept it out](bugs/a-join-that-lost-long-ago-was-not-told-of.md) | if we saw that event come |
 | `LONGEST_FORK`, for a live message without a state | it is taken to follow the setting | no |
 | `MOST_READ` of a walk, 1,024 or 4,096 | "unknown", which most callers take for yes or no | no |
 | `MAX_RIVALS`, 8 | further states are not tested together | no |
@@ -22,12 +22,13 @@ For wade-resync, wade-delivery and wade-federation it has the constants that cut
 | `MAX_APPLIED`, 32 auth events | the event may soft-fail | no |
 | `MOST_BRIDGES` and `MOST_UNDONE`, 8 | the rest are not looked at | no |
 | `MAX_REVIEWED`, 16 | older told states are not reviewed | no |
-| `MAX_GUESSES`, 256 | no witness is asked about the oldest | no |
+| guesses in one request, 256 | [further requests follow](bugs/full-lists-forgot-guesses-and-lost-events.md) | yes |
 | `MAX_ADDITIONS`, 1,024 | the entry stays in its state | no |
-| `MAX_FORGONE`, 16,384 | the event is not sought | no |
+| `SOUGHT_FOR_FREE`, 16,384 | the witness is [held to a rate](bugs/full-lists-forgot-guesses-and-lost-events.md) | yes |
 | `backdated`, 256 senders of 1,000 events | the rest come back only by being anchored | no |
 | `MAX_REPLAYED`, 20,000 changes | only a server of the earlier state lifts the seal | only while one lives |
-| `FRONTIER_LIMIT` and `WIDEST_CUT`, 500 branches of history | further branches are not followed | no |
+| `FRONTIER_LIMIT`, 500 branches of history | the rest [wait on disk](bugs/a-wide-history-lost-branches.md) | yes |
+| `WIDEST_CUT`, 500 branches of an excerpt | further branches are not followed | no |
 
 ## wade-resync
 

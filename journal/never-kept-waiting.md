@@ -85,3 +85,16 @@ Every failure that remains is on a server that has lost its disk and joined agai
   too, and would need no resident. But resolution could then order an earlier kick of the same user after it, which would undo it.
   An invite that cited none would reach a user who may be banned, and nothing could take it back once full state had rejected it. So through a plain resident both still wait.
 - **A join over a link of 400 ms** took 3.8 s (112). It needs nine round trips.
+
+## Waits that were kept
+
+These were judged from the code. No other way was built.
+
+| wait | what it buys |
+|---|---|
+| A rejoin through a resident that is behind | A join beside its user's leave [can lose later](rejoining.md). The last 0.7 s before the refusal let a slower resident that is up to date answer. |
+| A second user's join, for its ancestors | That resident's word [cannot make it a head](bugs/another-users-resident-silenced-us.md), and a second join [can undo a kick](bugs/a-second-users-join-waited-and-failed.md#what-failed). |
+| Reading, if a plain resident is up and does not announce our join | From here that looks like a quiet room. To end it we would push every such join to every plain server, which they do not expect (ruling 10). |
+| A silent delegate | It looks like a slow one. Without the wait every message would be sent twice. |
+| Changes of state behind a moderator's endless ancestors | An honest long gap looks the same, and to fill it takes nobody's word. |
+| Two minutes after each unusable older state, once that at our join was unusable too | Where keys are lost, honest older states are unusable as well, and each is a whole download. |

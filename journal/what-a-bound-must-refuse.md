@@ -1,7 +1,7 @@
 # What a bound must refuse
 
 Whoever sends without end must in the end be refused, or have something dropped that we acknowledged, or be given space without end. We never drop.
-So each bound is a choice between the other two, and these four have no choice that harms nobody.
+So each bound is a choice between the other two, and these have no choice that harms nobody.
 
 ## Ancestors that a member invents
 
@@ -14,6 +14,11 @@ They are held to a rate, and [hold up nobody else's events](bugs/endless-ancesto
 An event without a key may be the only copy of a true one, and its key may come in a year. If old ones kept their places, an honest server that had once passed on 500 events of
 dead servers would be refused every later one, even of a server whose key is only a minute late. One outsider could bring that about for all strangers. So they give up their places after a week,
 and stay.
+
+## A backlog whose states have expired
+
+Its events were acknowledged, and a server that has their parent or state may come back. So they stay pending, and each lost parent is asked for every two minutes. Beyond a tenth of a member's quota they
+are shelved. Fewer stay in memory, since only there are they shown and passed on.
 
 ## One user of a server that has one queue
 

@@ -17,3 +17,4 @@ With a few hundred names, even a join that lacked nothing was refused.
 and for good if it fails its own auth events, since no merge is worked out for such an event.
 
 **What is left.** While the pool is full, a newcomer is refused until its join comes by another way, if that and what it lacks are not among those 16, or if they take over 32 KiB or two seconds.
+The join itself is now [asked for by its ID](a-newcomer-far-ahead-of-its-join-was-refused.md).

@@ -20,6 +20,7 @@ mod invite;
 mod key_hints;
 mod keys;
 mod large_answer;
+mod large_transaction;
 mod media;
 mod member;
 mod membership;
@@ -56,8 +57,8 @@ use wade_resync::{
 
 use self::{about::Delegation, membership::Resident, peer::RequestChecker};
 pub(crate) use self::{
-    entry_rates::EntryRates, key_hints::KeyHintCache, large_answer::Streams, pace::count_answer,
-    read_limiter::ReadLimiter,
+    entry_rates::EntryRates, key_hints::KeyHintCache, large_answer::Streams,
+    large_transaction::LargeTransactions, pace::count_answer, read_limiter::ReadLimiter,
 };
 use crate::gate;
 
@@ -81,6 +82,7 @@ wade_http::services! {
         pub(crate) edu_handlers: EduHandlers,
         pub(crate) identity_keys: IdentityKeys,
         pub(crate) indexer: Indexer,
+        pub(crate) large_transactions: LargeTransactions,
         pub(crate) media: Media,
         pub(crate) one_time_keys: OneTimeKeys,
         pub(crate) openid_tokens: OpenIdTokens,
@@ -125,7 +127,14 @@ impl Api {
     pub(crate) fn routes(self) -> Routes<Self> {
         let extension_mode = self.extension_mode;
         let routes = Routes::new(self)
-            .with_body_limit(sizes::TRANSACTION, |routes| routes.serve(send::send))
+            .with_body_limit(sizes::TRANSACTION, |routes| {
+                routes.with_overflow(
+                    |api, connection, head, body| {
+                        Box::pin(large_transaction::send(api, connection, head, body))
+                    },
+                    |routes| routes.serve(send::send),
+                )
+            })
             .with_body_limit(sizes::KEY_QUERY, |routes| routes.serve(keys::query_many))
             .with_body_limit(sizes::EVENT_REQUEST, |routes| {
                 routes

@@ -186,6 +186,7 @@ impl Federation {
             spawn_service("gossip rooms", gossip.clone().supervise());
         }
         let resyncs = peer_clients.reports.clone();
+        let large_transactions = api::LargeTransactions::new(peer_clients.bulk.clone());
         let remote = Remote::new(
             identity.clone(),
             store.clone(),
@@ -228,6 +229,7 @@ impl Federation {
                 appservices: features.appservices,
                 directory: features.directory,
                 indexer: features.indexer,
+                large_transactions,
                 media: features.media,
                 openid_tokens: features.openid_tokens,
                 edu_handlers: features.edu_handlers,

@@ -11,7 +11,10 @@ mod multiples;
 #[cfg(test)]
 mod tests;
 
-use std::sync::LazyLock;
+use std::{
+    io::{self, BufRead},
+    sync::LazyLock,
+};
 
 use curve25519_dalek::{
     EdwardsPoint, Scalar,
@@ -52,6 +55,23 @@ impl VerifyKey {
         Self::each_verifies([Some((*self, message, signature))])[0]
     }
 
+    /// [`Self::verifies`] for a message that is too large to hold.
+    pub fn verifies_stream(&self, mut message: impl BufRead, signature: &[u8]) -> io::Result<bool> {
+        let Some(r) = signature.first_chunk::<32>() else { return Ok(false) };
+        let mut hash = self.begin_hash(r);
+        while let chunk @ [_, ..] = message.fill_buf()? {
+            hash.update(chunk);
+            let length = chunk.len();
+            message.consume(length);
+        }
+        let equation = Equation::hashed_by(*self, signature, |_| hash);
+        Ok(equation.is_some_and(|equation| solve(&[equation]) == [*r]))
+    }
+
+    fn begin_hash(&self, r: &[u8; 32]) -> Sha512 {
+        Sha512::new().chain_update(r).chain_update(self.bytes)
+    }
+
     /// [`Self::verifies`] for each key, message and signature, at a fraction of the cost. `None` fails.
     pub fn each_verifies<'a>(
         claims: impl IntoIterator<Item = Option<(Self, &'a [u8], &'a [u8])>>,
@@ -82,10 +102,17 @@ struct Equation {
 impl Equation {
     /// `None` if the signature is refused on sight.
     fn of(key: VerifyKey, message: &[u8], signature: &[u8]) -> Option<Self> {
+        Self::hashed_by(key, signature, |r| key.begin_hash(r).chain_update(message))
+    }
+
+    fn hashed_by(
+        key: VerifyKey,
+        signature: &[u8],
+        hash: impl FnOnce(&[u8; 32]) -> Sha512,
+    ) -> Option<Self> {
         let (&[r, s], []) = signature.as_chunks::<32>() else { return None };
         let s = Scalar::from_canonical_bytes(s).into_option()?;
-        let hash = Sha512::new().chain_update(r).chain_update(key.bytes).chain_update(message);
-        let k = Scalar::from_bytes_mod_order_wide(&hash.finalize().into());
+        let k = Scalar::from_bytes_mod_order_wide(&hash(&r).finalize().into());
         // Another spelling of such a point is no encoding that we could come to.
         (!key.is_weak && !SMALL_ORDER.contains(&r)).then_some(Self { key, r, s, k })
     }

@@ -125,7 +125,7 @@ impl Connection {
     }
 
     /// Charges an authenticated request, and from now on the connection, to `payer`.
-    pub(crate) fn admit(&self, payer: &Payer, body_bytes: usize) -> Result<Claim<Payer>, Exceeded> {
+    pub fn admit(&self, payer: &Payer, body_bytes: usize) -> Result<Claim<Payer>, Exceeded> {
         self.charge_to(payer);
         self.account(payer).request_bytes.take(payer.clone(), REQUEST_OVERHEAD + body_bytes)
     }

@@ -4,7 +4,7 @@ use std::{net::Ipv4Addr, sync::Arc, time::Instant};
 
 use axum::{
     Router,
-    body::Body,
+    body::{Body, HttpBody},
     extract::{FromRef, Request},
     response::{IntoResponse, Response},
     routing::{MethodFilter, on},
@@ -36,11 +36,16 @@ pub struct Route {
 type Endpoint =
     Arc<dyn Fn(Connection, Incoming, Body) -> BoxFuture<'static, Result<Response>> + Send + Sync>;
 
+/// Takes a request whose body is declared to be over its route's limit. Nobody has been authenticated.
+type Overflow<S> =
+    fn(Arc<S>, Connection, Incoming, UnreadBody) -> BoxFuture<'static, Result<Response>>;
+
 /// Builds a router whose handlers each take a part of the state `S`, through [`FromRef`].
 pub struct Routes<S> {
     state: Arc<S>,
     body_limit: Option<usize>,
     amend: Option<fn(&mut Fields)>,
+    overflow: Option<Overflow<S>>,
     router: Router,
     table: Vec<Route>,
 }
@@ -51,6 +56,7 @@ impl<S: Send + Sync + 'static> Routes<S> {
             state: Arc::new(state),
             body_limit: None,
             amend: None,
+            overflow: None,
             router: Router::new(),
             table: Vec::new(),
         }
@@ -60,6 +66,11 @@ impl<S: Send + Sync + 'static> Routes<S> {
     /// as much as its [caller's limit](Caller::BODY_LIMIT), which is small.
     pub fn with_body_limit(self, limit: usize, add: impl FnOnce(Self) -> Self) -> Self {
         Self { body_limit: self.body_limit, ..add(Self { body_limit: Some(limit), ..self }) }
+    }
+
+    /// The routes that `add` adds leave to `overflow` the requests that are too long for them.
+    pub fn with_overflow(self, overflow: Overflow<S>, add: impl FnOnce(Self) -> Self) -> Self {
+        Self { overflow: self.overflow, ..add(Self { overflow: Some(overflow), ..self }) }
     }
 
     /// The routes that `add` adds have their bodies changed by `amend` before they are parsed. That
@@ -160,7 +171,14 @@ impl<S: Send + Sync + 'static> Routes<S> {
     {
         let (state, is_safe) = (Arc::clone(&self.state), is_read_only(&method, path));
         let (body_limit, amend) = (self.body_limit.unwrap_or(C::BODY_LIMIT), self.amend);
+        let overflow = self.overflow;
         let endpoint: Endpoint = Arc::new(move |connection, head, body| {
+            if let Some(overflow) = overflow
+                && body.size_hint().exact() > Some(body_limit as u64)
+            {
+                let handling = overflow(state.clone(), connection, head, UnreadBody::new(body));
+                return Box::pin(run(handling, is_safe));
+            }
             let (state, (body, unread)) = (Arc::clone(&state), split(body));
             Box::pin(async move {
                 let Admitted { caller, request, payer, claim } =

@@ -44,6 +44,12 @@ pub fn spare_for_uploads(free: u64, size: u64) -> u64 {
     free.saturating_sub(2 * reserve(size))
 }
 
+/// Whether a room may fetch the state and the history that our users ask for. Once only the reserve is
+/// left, a room gets no more than is [spare], or a few rooms in turn would take it all.
+pub fn may_fetch(room_bytes: u64, free: u64, spare: u64) -> bool {
+    Growth::of(room_bytes, free) != Growth::Stopped && (spare > free / 16 || room_bytes <= spare)
+}
+
 /// Those who write by request.
 #[derive(Default)]
 pub struct Shares {
@@ -54,6 +60,11 @@ pub struct Shares {
 }
 
 impl Shares {
+    /// See [`spare`].
+    pub fn spare(&self) -> u64 {
+        self.servers.spare()
+    }
+
     pub fn set_spare(&self, bytes: u64) {
         self.users.set_spare(bytes);
         self.servers.set_spare(bytes);

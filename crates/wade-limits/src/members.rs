@@ -13,7 +13,7 @@ pub const CONNECTIONS: Budget = Budget { name: "member_connections", each: 256, 
 /// Bytes of requests that are being handled. The share holds one transaction of the largest size,
 /// and a full transaction of ordinary events is light.
 pub const REQUEST_BYTES: Quota =
-    Quota { name: "member_request_bytes", each: 25 * MIB, light: 128 * KIB, total: 48 * MIB };
+    Quota { name: "member_request_bytes", each: 25 * MIB, light: 128 * KIB, total: 50 * MIB };
 
 /// Bytes of answers that their callers have not read yet: two dozen pages of the largest size.
 pub const UNREAD_BYTES: Budget = Budget::shared("member_unread_bytes", 48 * MIB);

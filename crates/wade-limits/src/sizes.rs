@@ -33,6 +33,9 @@ pub const KEY_QUERY: usize = 512 * KIB;
 /// This holds room keys for about 16,000 devices.
 pub const TRANSACTION: usize = 24 * MIB;
 
+/// A longer one is taken from a file, in parts. This holds room keys for a third of a million devices.
+pub const TRANSACTION_IN_A_FILE: usize = 512 * MIB;
+
 /// The events that a server asks us to pass on as its delegate, and the peers that they are for.
 pub const DELEGATIONS: usize = 200 * EVENT;
 

@@ -15,6 +15,10 @@ pub const CONNECTIONS: Budget = Budget::shared("stranger_connections", 2560);
 /// is room for a transaction of the largest size, or for a thousand full ones of the usual size.
 pub const UNAUTHENTICATED_BYTES: Budget = Budget::shared("unauthenticated_bytes", 32 * MIB);
 
+/// The same for transactions that are too large for memory, until they have been taken.
+pub const UNAUTHENTICATED_FILE_BYTES: Budget =
+    Budget::shared("unauthenticated_file_bytes", crate::sizes::TRANSACTION_IN_A_FILE);
+
 /// Bytes of requests that are being handled. The share holds 50 events and 100 EDUs of 64 KiB.
 pub const REQUEST_BYTES: Quota =
     Quota { name: "stranger_request_bytes", each: 14 * MIB, light: 128 * KIB, total: 28 * MIB };
@@ -50,6 +54,8 @@ pub const WAIT_FOR_JOIN: Duration = Duration::from_secs(2);
 pub const WAITING_TRANSACTION_BYTES: usize = 16 * KIB;
 /// Meanwhile its sender may give us this much of its ancestors, which counts as [`PUSHED_BYTES`].
 pub const ANCESTORS_BYTES: usize = 32 * KIB;
+/// And this much for each of a few auth events.
+pub const AUTH_EVENT_BYTES: usize = 8 * KIB;
 
 /// Profiles and aliases that we are looking up on other servers for anonymous clients.
 pub const REMOTE_LOOKUPS: Budget = Budget::shared("stranger_remote_lookups", 16);

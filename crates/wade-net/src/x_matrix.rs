@@ -3,7 +3,10 @@
 //! ruma's version insists that the whole body is canonical JSON of modest depth. A transaction
 //! with one event that is not would then be refused whole, and retried for ever.
 
-use std::collections::HashMap;
+use std::{
+    collections::HashMap,
+    io::{self, BufReader, Read},
+};
 
 use bytes::Bytes;
 use http::{HeaderValue, Request, header::AUTHORIZATION};
@@ -68,6 +71,19 @@ impl XMatrix {
         signed_with(request.body())
             || canonical(request.body()).is_ok_and(|canonical| signed_with(&canonical))
     }
+
+    /// [`Self::holds`] for a `body` that is too large to hold. It must be sent as it was signed.
+    pub fn holds_for_canonical<T>(
+        &self,
+        head: &Request<T>,
+        body: impl Read,
+        destination: &ServerName,
+        key: VerifyKey,
+    ) -> io::Result<bool> {
+        let rest = format!(",{}", after_content(head, &self.origin, destination));
+        let message = BEFORE_CONTENT.chain(body).chain(rest.as_bytes());
+        key.verifies_stream(BufReader::new(message), &self.signature)
+    }
 }
 
 pub(crate) fn sign(
@@ -99,21 +115,27 @@ pub(crate) fn sign_canonical(
     Ok(())
 }
 
+const BEFORE_CONTENT: &[u8] = br#"{"content":"#;
+
 fn signed_bytes<T>(
     request: &Request<T>,
     content: &[u8],
     origin: &ServerName,
     destination: &ServerName,
 ) -> Vec<u8> {
-    let method = request.method();
-    let uri = Value::from(request.uri().path_and_query().map_or("/", |target| target.as_str()));
-    let rest = format!(
-        r#""destination":"{destination}","method":"{method}","origin":"{origin}","uri":{uri}}}"#
-    );
+    let rest = after_content(request, origin, destination);
     match content {
         [] => [b"{", rest.as_bytes()].concat(),
-        _ => [br#"{"content":"#, content, b",", rest.as_bytes()].concat(),
+        _ => [BEFORE_CONTENT, content, b",", rest.as_bytes()].concat(),
     }
+}
+
+fn after_content<T>(request: &Request<T>, origin: &ServerName, destination: &ServerName) -> String {
+    let method = request.method();
+    let uri = Value::from(request.uri().path_and_query().map_or("/", |target| target.as_str()));
+    format!(
+        r#""destination":"{destination}","method":"{method}","origin":"{origin}","uri":{uri}}}"#
+    )
 }
 
 #[cfg(test)]
@@ -158,6 +180,18 @@ mod tests {
         let mut elsewhere = request;
         *elsewhere.uri_mut() = "/send/2".parse().unwrap();
         assert!(!holds(&elsewhere, key));
+    }
+
+    #[test]
+    fn a_body_that_is_read_in_pieces_is_covered_to_its_last_byte() {
+        let body = format!(r#"{{"a":"{}"}}"#, "x".repeat(100_000));
+        let (request, key) = signed(&body);
+        let claim = XMatrix::of(&request).unwrap();
+        let holds = |body: &str, us| claim.holds_for_canonical(&request, body.as_bytes(), us, key);
+
+        assert!(holds(&body, server_name!("us")).unwrap());
+        assert!(!holds(&body, server_name!("other")).unwrap());
+        assert!(!holds(&body.replace("x\"", "y\""), server_name!("us")).unwrap());
     }
 
     #[test]

@@ -44,6 +44,9 @@ const BATCHES_AHEAD: usize = 8;
 /// Events that are ahead of their auth events. Any more are dropped, and asked for again.
 const MAX_EARLY_BYTES: usize = 8 << 20;
 
+/// So much of an answer is stored even if its room lacks space, so that a user can still join.
+const ALWAYS_STORED_BYTES: usize = 4 << 20;
+
 #[derive(Clone)]
 pub struct LargeAnswers {
     transport: Transport,
@@ -67,6 +70,12 @@ impl LargeAnswers {
         folder: &Path,
     ) -> Self {
         Self { transport, verifier, reports, folder: folder.into() }
+    }
+
+    /// An empty file without a name.
+    pub async fn new_file(&self) -> io::Result<File> {
+        let folder = self.folder.clone();
+        joined(task::spawn_blocking(|| tempfile::tempfile_in(folder))).await
     }
 
     /// Writes the answer to `request` into a file, and makes sense of that with `read`.
@@ -99,9 +108,7 @@ impl LargeAnswers {
         answer: Begun,
         read: impl FnOnce(File) -> serde_json::Result<T> + Send + 'static,
     ) -> Result<T> {
-        let folder = self.folder.clone();
-        let file = joined(task::spawn_blocking(|| tempfile::tempfile_in(folder))).await?;
-        let file = answer.spool(file).await.map_err(Failure::at(server))?;
+        let file = answer.spool(self.new_file().await?).await.map_err(Failure::at(server))?;
         let outcome = joined(task::spawn_blocking(|| read(file))).await;
         outcome.map_err(|error| Failure::bad_answer(server, error))
     }
@@ -147,10 +154,14 @@ impl LargeAnswers {
         let starts = (0..places.len()).step_by(BATCH);
         let mut batches = stream::iter(starts).map(parse_and_verify).buffered(BATCHES_AHEAD);
 
-        let (mut state, mut early) = (Vec::new(), Vec::new());
+        let (mut state, mut early, mut stored) = (Vec::new(), Vec::new(), 0);
         while let Some(batch) = batches.next().await {
             let (new, listed) = batch?;
             state.extend(listed);
+            stored += new.iter().map(|event| event.size()).sum::<usize>();
+            if stored > ALWAYS_STORED_BYTES {
+                room.check_space_to_fetch()?;
+            }
             early.extend(store(new).await?);
             let mut bytes = 0;
             early.retain(|event| {

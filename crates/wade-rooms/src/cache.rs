@@ -64,6 +64,8 @@ pub(crate) struct Caches {
     pub(crate) erased_users: RwLock<BTreeSet<ruma::OwnedUserId>>,
     /// The rooms that are over their share of the disk.
     pub(crate) over_share: RwLock<BTreeMap<RoomNumber, (Growth, RateLimiter<OwnedServerName>)>>,
+    /// Those that may fetch no more state and history.
+    pub(crate) without_space: RwLock<BTreeSet<RoomNumber>>,
     pub(crate) disk_shares: disk::Shares,
 }
 
@@ -96,6 +98,7 @@ impl Default for Caches {
             latest_rows: LatestRows::default(),
             erased_users: RwLock::default(),
             over_share: RwLock::default(),
+            without_space: RwLock::default(),
             disk_shares: disk::Shares::default(),
         }
     }

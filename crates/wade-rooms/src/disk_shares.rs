@@ -3,7 +3,7 @@
 use ruma::OwnedServerName;
 use wade_limits::{
     RateLimiter, RateLimits,
-    disk::{Growth, SLOWED_ROOM_BYTES},
+    disk::{Growth, SLOWED_ROOM_BYTES, may_fetch},
 };
 use wade_store::Store;
 
@@ -16,6 +16,17 @@ impl Rooms {
         for room in self.all() {
             let cache = room.cache();
             let bytes = store.room_size(cache.number)?.bytes + beside.get(room.id()).unwrap_or(&0);
+            if may_fetch(bytes, free_bytes, self.disk_shares().spare()) {
+                cache.caches.without_space.write().remove(&cache.number);
+            } else if cache.caches.without_space.write().insert(cache.number) {
+                let room = room.id().as_str();
+                tracing::warn!(
+                    room,
+                    bytes,
+                    free_bytes,
+                    "no space to fetch a room's state and history"
+                );
+            }
             let (growth, mut over) =
                 (Growth::of(bytes, free_bytes), cache.caches.over_share.write());
             if growth == Growth::Free {
@@ -43,6 +54,14 @@ impl Rooms {
 impl Room {
     pub fn is_over_its_disk_share(&self) -> bool {
         self.cache().caches.over_share.read().contains_key(&self.cache().number)
+    }
+
+    /// Fails as on a full disk if the room may fetch no more of the state and history that our users ask for.
+    pub fn check_space_to_fetch(&self) -> Result<()> {
+        match self.cache().caches.without_space.read().contains(&self.cache().number) {
+            true => Err(wade_store::Error::Full.into()),
+            false => Ok(()),
+        }
     }
 
     /// Fails with [`Error::Busy`] if the room may not grow by `bytes` from `origin` now.

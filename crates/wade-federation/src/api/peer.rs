@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use futures_util::future::OptionFuture;
 use ruma::{OwnedServerName, api::federation::authentication::ServerSignatures};
 use tokio::{sync::Semaphore, task};
 use wade_graph::VerifyKey;
 use wade_http::{Caller, Incoming, MatrixError, Result, Satisfies};
-use wade_limits::Payer;
+use wade_limits::{Address, Payer};
 use wade_net::XMatrix;
 use wade_protocol::{ExtensionMode, digest::Landmark, manifest};
 
@@ -21,8 +22,9 @@ pub(crate) struct Peer(pub(crate) OwnedServerName);
 
 impl Satisfies<ServerSignatures> for Peer {}
 
-impl Caller<Api> for Peer {
-    async fn authenticate(request: &Incoming, api: &Api) -> Result<Self> {
+impl Peer {
+    /// Who `request` says that it is from, if we would talk to them.
+    pub(super) fn claimed_by(request: &Incoming, api: &Api) -> Result<XMatrix> {
         let claim = XMatrix::of(request.http())
             .ok_or_else(|| MatrixError::unauthorized("No valid X-Matrix Authorization header"))?;
         let us = &api.identity.server_name;
@@ -35,27 +37,38 @@ impl Caller<Api> for Peer {
         if !api.servers.allows(&claim.origin) {
             return Err(MatrixError::forbidden("This server does not federate with yours"));
         }
+        Ok(claim)
+    }
 
-        let held = api.keys.request_key(&claim.origin, &claim.key_id);
-        if !api.request_checker.signed(&claim, request, us, held).await? {
+    pub(super) async fn proven<F: Future<Output = Result<bool>>>(
+        claim: &XMatrix,
+        address: Address,
+        api: &Api,
+        is_signed_by: impl Fn(VerifyKey) -> F,
+    ) -> Result<Self> {
+        let XMatrix { origin, key_id, .. } = claim;
+        let check = |key: Option<VerifyKey>| OptionFuture::from(key.map(&is_signed_by));
+        let held = api.keys.request_key(origin, key_id);
+        if check(held).await.transpose()? != Some(true) {
             // Asked even if we hold the key: a reinstalled server may have reused its ID.
-            let fresh = api
-                .keys
-                .refresh_request_key(&claim.origin, &claim.key_id, Some(request.address()))
-                .await;
-            if !api
-                .request_checker
-                .signed(&claim, request, us, fresh.filter(|_| fresh != held))
-                .await?
-            {
+            let fresh = api.keys.refresh_request_key(origin, key_id, Some(address)).await;
+            if check(fresh.filter(|_| fresh != held)).await.transpose()? != Some(true) {
                 return Err(MatrixError::unauthorized(match fresh {
                     Some(_) => "The signature is wrong".to_owned(),
-                    None => format!("The key {} of {} is unavailable", claim.key_id, claim.origin),
+                    None => format!("The key {key_id} of {origin} is unavailable"),
                 }));
             }
         }
-        api.delivery.heard_from(&claim.origin);
-        Ok(Self(claim.origin))
+        api.delivery.heard_from(origin);
+        Ok(Self(origin.clone()))
+    }
+}
+
+impl Caller<Api> for Peer {
+    async fn authenticate(request: &Incoming, api: &Api) -> Result<Self> {
+        let (claim, us) = (Self::claimed_by(request, api)?, &api.identity.server_name);
+        let is_signed_by = |key| api.request_checker.signed(&claim, request, us, key);
+        Self::proven(&claim, request.address(), api, is_signed_by).await
     }
 
     fn payer(&self, api: &Api) -> Option<Payer> {
@@ -83,9 +96,8 @@ impl RequestChecker {
         claim: &XMatrix,
         request: &Incoming,
         us: &OwnedServerName,
-        key: Option<VerifyKey>,
+        key: VerifyKey,
     ) -> Result<bool> {
-        let Some(key) = key else { return Ok(false) };
         if request.http().body().len() <= MAX_INLINE_BYTES {
             return Ok(claim.holds(request.http(), us, key));
         }

@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use ruma::{api::federation::transactions::send_transaction_message::v1 as send, serde::Raw};
-use serde_json::json;
-use wade_delivery::inbound::Inbox;
+use ruma::{
+    OwnedEventId, OwnedServerName,
+    api::federation::transactions::send_transaction_message::v1 as send, serde::Raw,
+};
+use serde_json::{Value, json, value::RawValue};
+use wade_delivery::inbound::{Inbox, Report};
 use wade_edus::{EduHandlers, MAX_EDUS};
 use wade_http::{Json, MatrixError};
 use wade_limits::Address;
@@ -23,28 +26,52 @@ pub(crate) async fn send(
     (PeerAt(peer, landmark), address): (PeerAt, Address),
     request: send::Request,
 ) -> wade_http::Result<Json<Receipt>> {
-    if request.pdus.len() > MAX_PDUS || request.edus.len() > MAX_EDUS {
-        let limits = format!("A transaction has at most {MAX_PDUS} PDUs and {MAX_EDUS} EDUs");
-        return Err(MatrixError::bad_json(limits));
-    }
-    let report =
-        inbox.take_all(request.pdus, &peer.0, address).await.map_err(|error| match error {
-            Error::Busy => MatrixError::limit_exceeded(RETRY_AFTER),
-            Error::Store(error) => error.into(),
-            error => MatrixError::internal(error),
-        });
-    // After the events, since an EDU may be about a user whose join is among them. They are taken
-    // even if a room has refused its events, since a plain server may never send them again.
+    check_counts(request.pdus.len(), request.edus.len())?;
+    let report = take_events(&inbox, request.pdus, &peer.0, address).await;
     let edus = Vec::from_iter(request.edus.into_iter().map(Raw::into_json));
-    inbox.look_for_lost_rooms(&edus, &peer.0);
-    edu_handlers.dispatch(&peer.0, edus).await?;
+    take_edus(&inbox, &edu_handlers, edus, &peer.0).await?;
     let report = report?;
     let was_taken = |landmark: &Landmark| report.get(&landmark.event).is_some_and(Result::is_ok);
     let digest = match landmark.filter(was_taken) {
         Some(landmark) => digests.compare(&peer.0, landmark).await?,
         None => None,
     };
-    let render = |taken: Result<(), String>| taken.err().map_or(json!({}), |e| json!({"error": e}));
-    let pdus = report.into_iter().map(|(id, taken)| (id, render(taken))).collect();
-    Ok(Json(Receipt { pdus, digest }))
+    Ok(Json(Receipt { pdus: report.into_iter().map(render).collect(), digest }))
+}
+
+pub(super) fn check_counts(pdus: usize, edus: usize) -> wade_http::Result<()> {
+    if pdus > MAX_PDUS || edus > MAX_EDUS {
+        let limits = format!("A transaction has at most {MAX_PDUS} PDUs and {MAX_EDUS} EDUs");
+        return Err(MatrixError::bad_json(limits));
+    }
+    Ok(())
+}
+
+pub(super) async fn take_events(
+    inbox: &Inbox,
+    pdus: Vec<Box<RawValue>>,
+    origin: &OwnedServerName,
+    address: Address,
+) -> wade_http::Result<Report> {
+    inbox.take_all(pdus, origin, address).await.map_err(|error| match error {
+        Error::Busy => MatrixError::limit_exceeded(RETRY_AFTER),
+        Error::Store(error) => error.into(),
+        error => MatrixError::internal(error),
+    })
+}
+
+/// After the events, since an EDU may be about a user whose join is among them. They are taken
+/// even if a room has refused its events, since a plain server may never send them again.
+pub(super) async fn take_edus(
+    inbox: &Inbox,
+    handlers: &EduHandlers,
+    edus: Vec<Box<RawValue>>,
+    origin: &OwnedServerName,
+) -> wade_http::Result<()> {
+    inbox.look_for_lost_rooms(&edus, origin);
+    handlers.dispatch(origin, edus).await
+}
+
+pub(super) fn render((id, taken): (OwnedEventId, Result<(), String>)) -> (OwnedEventId, Value) {
+    (id, taken.err().map_or(json!({}), |error| json!({ "error": error })))
 }

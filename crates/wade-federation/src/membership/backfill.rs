@@ -162,6 +162,9 @@ impl Remote {
             })
         };
         let Some((before, floor)) = progress().await? else { return Ok(Backfill::Grown) };
+        if room.check_space_to_fetch().is_err() {
+            return Ok(Backfill::NotYet);
+        }
         let (remote, ours) = (self.clone(), room.clone());
         let work = spawn(async move {
             // Or the tries of a client that keeps asking would pile up behind a slow one.

@@ -240,6 +240,7 @@ impl Remote {
         from: Vec<OwnedEventId>,
         limit: usize,
     ) -> Result<Option<Links>> {
+        room.check_space_to_fetch()?;
         let servers = self.history_sources(room, Vec::new()).await?;
         let ask = |server: OwnedServerName| {
             let (source, from) = (self.peer_clients.source(room, server), from.clone());

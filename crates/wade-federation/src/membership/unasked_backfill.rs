@@ -13,7 +13,7 @@ use wade_resync::failure::{Failure, RemoteError};
 use wade_rooms::{Display, LogIndex, Room, Status, View};
 use wade_tasks::{Backoff, spawn, spawn_worker};
 
-use super::{Remote, backfill::has_a_short_history};
+use super::{Remote, backfill::Backfill, backfill::has_a_short_history};
 
 /// A plain peer expects no such request sooner (ruling 10), and by then most boundary events are
 /// in.
@@ -124,8 +124,9 @@ impl Remote {
         for participation in room.status().to_backfill {
             let read = move |view: &View| view.gap(participation).map(|it| Some(it?.frontier));
             let before = room.read(read).await?;
-            self.backfill(room, participation).await?;
-            if room.read(read).await? != before {
+            // Lost branches that only take turns in the frontier are no progress.
+            let has_grown = self.backfill(room, participation).await? == Backfill::Grown;
+            if has_grown && room.read(read).await? != before {
                 return Ok(true);
             }
         }

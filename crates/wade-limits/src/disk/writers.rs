@@ -81,6 +81,10 @@ impl<K: Clone + Eq + Hash> Default for Writers<K> {
 }
 
 impl<K: Clone + Eq + Hash + Display> Writers<K> {
+    pub(super) fn spare(&self) -> u64 {
+        self.ledger.lock().spare
+    }
+
     pub(super) fn set_spare(&self, bytes: u64) {
         self.ledger.lock().spare = bytes;
     }

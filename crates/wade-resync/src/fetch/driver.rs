@@ -56,6 +56,8 @@ const FRESH_PER_MEMBER: Duration = Duration::from_millis(10);
 /// Listing the lost parents takes time in proportion to all that waits.
 const BETWEEN_LISTS_OF_THE_LOST: Duration = Duration::from_secs(1);
 
+const BETWEEN_LOOKS_AT_THE_DISK: Duration = Duration::from_secs(1);
+
 const BETWEEN_REVIEWS: Duration = Duration::from_mins(1);
 
 pub(super) fn lacks_something(status: &Status) -> bool {
@@ -402,6 +404,7 @@ impl Driver {
                         is_first: self.states.awaits_first_state(),
                     };
                     let task = self.tasks.spawn(async move {
+                        await_space_for_resync(&request.room).await;
                         let outcome = request.outcome().await;
                         Done::StateRequest(request.request, outcome)
                     });
@@ -550,6 +553,17 @@ impl Driver {
                 Done::Given(room.receive(events, origin, Arrival::Fetched).await, began.elapsed())
             });
         }
+    }
+}
+
+/// No server is at fault, so the search must not hear of it.
+async fn await_space_for_resync(room: &Room) {
+    let must_wait = || room.check_space_to_fetch().is_err() && room.status().resync.is_some();
+    if must_wait() {
+        tracing::warn!(room = %room.id(), "the room's state waits for space on the disk");
+    }
+    while must_wait() {
+        time::sleep(BETWEEN_LOOKS_AT_THE_DISK).await;
     }
 }
 

@@ -3,6 +3,8 @@
 //! They are asked where each guess begins, and failing that at the room's heads. A Wade witness gets
 //! one short request for all of those. Whole lists are rationed, since any member can cause a guess.
 
+mod turns;
+
 use std::{
     collections::{HashMap, HashSet},
     time::Duration,
@@ -17,6 +19,7 @@ use wade_protocol::states::MAX_EVENTS;
 use wade_rooms::{LostParents, Room, Rooms, StateBefore, Status, SuppliedState, View};
 use wade_tasks::{Backoff, spawn_worker};
 
+use self::turns::Turns;
 use super::{
     forgone,
     state::{roll_call::TIME_TO_ANSWER, search::FIRST_TIMEOUT},
@@ -60,6 +63,7 @@ pub(super) struct Inquiry {
     next_lists: Instant,
     /// Since when no witness has answered.
     silent_since: Option<Instant>,
+    turns: Turns,
 }
 
 /// What came of asking every witness.
@@ -86,6 +90,7 @@ impl Inquiry {
             asked: HashSet::new(),
             next_lists: Instant::now(),
             silent_since: None,
+            turns: Turns::default(),
         }
     }
 
@@ -109,7 +114,14 @@ impl Inquiry {
 
     async fn round(&mut self) -> Result<()> {
         let (mut heard, guessed) = (Heard::default(), self.room.read(View::guessed).await?);
-        self.ask(&guessed, &mut heard).await?;
+        let most_lists = self.lists_in_a_round().await?;
+        for batch in self.turns.batches(&guessed) {
+            self.ask_within(&batch, most_lists, &mut heard).await?;
+            if heard.are_all_silent() {
+                break;
+            }
+            self.turns.record(batch);
+        }
 
         self.room.until(|status| status.is_steady).await;
         let read = |view: &View| -> Result<_> {
@@ -167,6 +179,21 @@ impl Inquiry {
         if events.is_empty() {
             return Ok(());
         }
+        let most_lists = heard.lists + self.lists_in_a_round().await?;
+        self.ask_within(events, most_lists, heard).await
+    }
+
+    async fn lists_in_a_round(&self) -> Result<u32> {
+        let size = |view: &View| view.status().state.known().tally(view, Prefix::ALL);
+        Ok((LISTED_IN_A_ROUND / self.room.read(size).await?.entries.max(1)).max(1))
+    }
+
+    async fn ask_within(
+        &mut self,
+        events: &[OwnedEventId],
+        most_lists: u32,
+        heard: &mut Heard,
+    ) -> Result<()> {
         let reach = |witness: PeerClient| async move {
             let accounts = match witness.has_digests() {
                 true => witness.states_before(events).await.ok(),
@@ -178,9 +205,6 @@ impl Inquiry {
         let witnesses = witnesses.all().map(|it| self.clients.source(&self.room, it.clone()));
         let mut answers = FuturesUnordered::from_iter(witnesses.map(reach));
 
-        let size = |view: &View| view.status().state.known().tally(view, Prefix::ALL);
-        let size = self.room.read(size).await?.entries.max(1);
-        let most_lists = heard.lists + (LISTED_IN_A_ROUND / size).max(1);
         let mut unknown = events.to_vec();
         while !unknown.is_empty()
             && let Some((witness, accounts)) = answers.next().await

@@ -1,8 +1,14 @@
 //! Walking through JSON that is too large to hold, one value at a time.
 
-use std::io::{self, Read};
+use std::{
+    io::{self, Read},
+    ops::Range,
+};
 
-use serde::{Deserialize, de::Error as _};
+use serde::{
+    Deserialize,
+    de::{Error as _, IgnoredAny},
+};
 use serde_json::{Deserializer, Error, Result};
 
 /// No single value is held in memory beyond this size. The largest honest one lists the servers.
@@ -33,7 +39,7 @@ impl<R: Read> Scanner<R> {
     }
 
     /// Has `round` take each element of an array.
-    pub(crate) fn array(&mut self, round: impl FnMut(&mut Self) -> Result<()>) -> Result<()> {
+    pub fn array(&mut self, round: impl FnMut(&mut Self) -> Result<()>) -> Result<()> {
         self.sequence([b'[', b']'], round)
     }
 
@@ -45,6 +51,33 @@ impl<R: Read> Scanner<R> {
         let value = values.next().ok_or_else(|| Error::custom("it is cut short"))??;
         self.at += values.byte_offset();
         Ok(value)
+    }
+
+    /// Passes a value, and says where it was. An object or an array may be of any size, and need not be valid.
+    pub fn skip(&mut self) -> Result<Range<u64>> {
+        let start = self.offset()?;
+        if !matches!(self.peek()?, Some(b'{' | b'[')) {
+            self.value::<IgnoredAny>()?;
+            return Ok(start..self.before + self.at as u64);
+        }
+        let (mut depth, mut is_in_string, mut is_escaped) = (0_u64, false, false);
+        loop {
+            if self.at == self.window.len() {
+                self.slide().map_err(Error::io)?;
+            }
+            match self.window.get(self.at).ok_or_else(|| Error::custom("it is cut short"))? {
+                _ if is_escaped => is_escaped = false,
+                b'"' => is_in_string = !is_in_string,
+                &byte if is_in_string => is_escaped = byte == b'\\',
+                b'{' | b'[' => depth += 1,
+                b'}' | b']' => depth -= 1,
+                _ => {}
+            }
+            self.at += 1;
+            if depth == 0 {
+                return Ok(start..self.before + self.at as u64);
+            }
+        }
     }
 
     /// Of the next value, from the start of the whole.

@@ -50,6 +50,7 @@ impl PeerClient {
         let (mut haul, mut next) =
             (MemberBatch::default(), self.next_batch(reader, redacted, way).await?);
         while let Some(Batch { checked, keyless, members, rest }) = next {
+            self.room.check_space_to_fetch()?;
             let holding = async {
                 let (mut early, haul) = self.room.store_listed(checked, members, haul).await?;
                 if !keyless.is_empty() {

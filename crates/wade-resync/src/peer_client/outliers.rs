@@ -135,6 +135,9 @@ impl PeerClient {
             self.recover_content_later(levels).await;
         }
         if self.route != Route::State || self.room.status().state.is_partial() {
+            if matches!(self.route, Route::State | Route::StateAtJoin) {
+                self.room.check_space_to_fetch()?;
+            }
             return Ok(self.room.store_outliers(events).await?);
         }
         let (allowance, payer) =

@@ -336,4 +336,13 @@ mod tests {
         let attempt = |lacking: usize, _| lacking.saturating_sub(share_of_an_attempt(lacking));
         assert_eq!((0..2000).fold(200_000, attempt), 0);
     }
+
+    /// Each attempt first has a server list the whole state and fail to give it, which takes seconds.
+    #[test]
+    #[should_panic(expected = "known issue: a huge state that nobody serves whole takes hours")]
+    fn a_huge_state_that_nobody_serves_whole_is_fetched_in_a_hundred_attempts() {
+        let attempt = |lacking: usize, _| lacking.saturating_sub(share_of_an_attempt(lacking));
+        let left = (0..100).fold(200_000, attempt);
+        assert!(left == 0, "known issue: a huge state that nobody serves whole takes hours");
+    }
 }

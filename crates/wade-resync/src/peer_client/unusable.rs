@@ -20,13 +20,16 @@ use wade_keys::{Route, Witnesses};
 use wade_rooms::{Credence, Lacking, StateIds};
 
 use super::{PeerClient, Sighting};
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 
 /// How many of a state's events, and of their auth events, are looked into, unless a witness lists
 /// them and they are merely keyless.
 const MAX_LOOKED_AT: usize = 16_000;
 /// Each event that a mere member lists and does not serve costs requests to other servers.
 const MAX_UNSERVED_BY_A_MEMBER: usize = 16;
+/// Beyond so many, each event that a room does without counts as a listed event of this size.
+const SOUGHT_FOR_FREE: usize = 16_384;
+const BYTES_FOR_SEEKING: usize = 1024;
 const LOOKED_AT_REPEATEDLY: usize = 1_000;
 const MEMBERS_ASKED: usize = 3;
 /// How long a witness may be out of reach, before we do without an event that it may have.
@@ -131,10 +134,24 @@ impl PeerClient {
         let forgone = with_citers(unserved, unstored);
         let ids = ids.without(&forgone);
         if !forgone.is_empty() && self.is_witness().await? {
+            self.pay_for_seeking(&forgone)?;
             self.room.forgo(forgone).await?;
         }
         let ids = self.room.read(move |view| view.with_substitutes(&ids, &keyless)).await?;
         Ok(self.room.assemble(ids.into()).await?)
+    }
+
+    /// The room keeps its list of them in memory, so a witness may not lengthen that at any rate.
+    fn pay_for_seeking(&self, forgone: &[EventHash]) -> Result<()> {
+        let known = self.room.status().forgone;
+        let new = forgone.iter().filter(|it| !known.contains(it)).count();
+        if new > 0 && known.len() + new > SOUGHT_FOR_FREE {
+            let payer = (self.room.id().into(), self.server.clone());
+            let over = |_| Failure::bad_answer(&self.server, "it has listed too many lost events");
+            self.clients.listed.check(&payer, 1).map_err(over)?;
+            self.clients.listed.charge(&payer, new * BYTES_FOR_SEEKING);
+        }
+        Ok(())
     }
 
     async fn causes(&self, lacking: &[EventHash]) -> Result<Option<Causes>> {

@@ -11,6 +11,7 @@ mod arrival;
 mod assumed_members;
 mod backdated;
 mod backfill_auth;
+mod bounds;
 mod busy_writer;
 mod cases;
 mod cited_backdating;

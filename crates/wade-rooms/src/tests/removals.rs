@@ -215,14 +215,11 @@ fn a_server_that_left_is_owed_the_heads_if_we_had_counted_its_return_before_that
 
 /// The resident that let it in had not heard of the ban, and we never counted it.
 #[test]
-fn a_server_whose_join_lost_to_an_earlier_ban_is_shown_why_unless_a_closed_room_has_long_moved_on()
-{
-    for (rule, since, is_shown) in
-        [("public", 300, true), ("invite", 3, true), ("invite", 300, false)]
-    {
+fn a_server_whose_join_lost_to_an_earlier_ban_is_shown_why() {
+    for (rule, since) in [("public", 300), ("invite", 3), ("invite", 300)] {
         let (mut server, mut model) = scene();
         let (fork, start) = (model.heads(), model.order.len());
-        model.add(member(FOUNDER, "@eve:far", "ban"));
+        let ban = model.add(member(FOUNDER, "@eve:far", "ban"));
         model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": rule})));
         (0..since).for_each(|_| drop(model.add(message(FOUNDER, "Secret"))));
         model.add_after(member("@eve:far", "@eve:far", "join"), &fork, &[]);
@@ -231,7 +228,37 @@ fn a_server_whose_join_lost_to_an_earlier_ban_is_shown_why_unless_a_closed_room_
         server.merge_any_fork(&mut model);
 
         let is_due = server.engine.status().removed.contains(server_name!("far"));
-        assert_eq!(is_due, is_shown, "{rule}, {since} events later");
+        let copy = server.view().find_copy_for(server_name!("far"), &ban).unwrap();
+        assert!(is_due && copy.is_some(), "{rule}, {since} events later");
+    }
+}
+
+#[test]
+fn a_join_that_lost_long_ago_earns_only_the_event_that_first_kept_it_out() {
+    let rule = |it| draft(FOUNDER, "m.room.join_rules", Some(""), json!({ "join_rule": it }));
+    let (eve, far) = ("@eve:far", server_name!("far"));
+    for is_invited in [false, true] {
+        let (mut server, mut model) = scene();
+        let (mut fork, start) = (model.heads(), model.order.len());
+        let mut bar = model.add(rule("invite"));
+        if is_invited {
+            fork = vec![model.add(member(FOUNDER, eve, "invite"))];
+            bar = model.add(member(FOUNDER, eve, "leave"));
+        }
+        let guest = model.add(member(FOUNDER, "@guest:other", "invite"));
+        model.add(rule("knock"));
+        model.add(member(FOUNDER, eve, "ban"));
+        (0..300).for_each(|_| drop(model.add(message(FOUNDER, "Secret"))));
+        model.add_after(member(eve, eve, "join"), &fork, &[]);
+        follow(&mut server, &model, start);
+
+        server.merge_any_fork(&mut model);
+
+        let view = server.view();
+        let heads = view.removal(far).unwrap().unwrap().heads;
+        assert_eq!(heads, [view.find(&bar).unwrap().unwrap().index], "{is_invited}");
+        assert!(view.status().removed.contains(far));
+        assert!(view.find_copy_for(far, &guest).unwrap().is_none());
     }
 }
 

@@ -74,6 +74,24 @@ async fn a_rooms_witnesses_take_bounded_memory_and_can_still_contradict_a_key() 
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: many names use up a room's memory for keys")]
+async fn a_room_learns_a_dead_servers_key_after_a_hundred_names_have_brought_invented_ones() {
+    let (ring, room) = (World::new().ring().await, room_id!("!room:a"));
+    let keys = heavy("invented").keys;
+    let bring = |member: &str, server: &str| {
+        let account = Account { witness: name("moderator"), keys: keys.clone() };
+        let witnesses = Witnesses::none(room).carried_by(&name(member));
+        ring.0.ring.hear(&witnesses, &name(server), vec![account]);
+        ring.0.ring.read(&name(server), |held| Some(held.has_any_for(room))) == Some(true)
+    };
+    assert!(bring("honest", "dead"));
+
+    (0..10_000).for_each(|n| _ = bring(&format!("name{}", n / 100), &format!("invented{n}")));
+
+    assert!(bring("honest", "gone"), "known issue: many names use up a room's memory for keys");
+}
+
+#[tokio::test]
 async fn a_notarys_answer_has_a_bounded_size() {
     let ring = World::new().ring().await;
     let mut all = Vec::new();

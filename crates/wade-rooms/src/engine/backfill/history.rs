@@ -19,9 +19,10 @@ use super::{
     ancestry::Ancestry,
     authorize::BackfillAuth,
     cut_off_rows::DepthOrder,
+    overflow::{Branch, Overflow},
     page::Judgement,
     redaction::{Levels, LevelsInForce},
-    side_branches::WaitingBranches,
+    side_branches::{ROOM_IN_FRONTIER, WaitingBranches},
     unsettled::{Unsettled, unsettled_field},
 };
 use crate::{
@@ -33,7 +34,7 @@ use crate::{
     },
 };
 
-/// Parents that nobody serves would otherwise pile up.
+/// Parents that nobody serves would otherwise pile up. Any more [wait their turn](super::overflow).
 pub(crate) const FRONTIER_LIMIT: usize = 500;
 
 /// How many events of history we fetch that no user asked for. Anyone can push an ancient event.
@@ -135,6 +136,25 @@ impl Gap {
     pub(super) fn lacks_an_ancestor(&self) -> bool {
         self.ancestry.includes_any(&self.frontier)
     }
+
+    fn branch(&self, id: OwnedEventId) -> Branch {
+        Branch::V1 { is_ancestor: self.ancestry.includes_any(std::slice::from_ref(&id)), id }
+    }
+
+    /// Moves all but the last `width` events of the frontier to `overflow`.
+    fn narrow_to(
+        &mut self,
+        width: usize,
+        overflow: &mut Overflow,
+        cache: &ReadCache,
+    ) -> Result<()> {
+        let excess = self.frontier.len().saturating_sub(width);
+        for id in Vec::from_iter(self.frontier.drain(..excess)) {
+            overflow.push(cache, self.branch(id))?;
+        }
+        self.ancestry.keep_only(&self.frontier);
+        Ok(())
+    }
 }
 
 pub(crate) fn gap_field(participation: u32) -> String {
@@ -152,6 +172,7 @@ struct GapRecords {
     levels: Saved<LevelsInForce>,
     unsettled: Saved<Option<Unsettled>>,
     depths: Saved<Option<DepthOrder>>,
+    overflow: Overflow,
 }
 
 impl Gaps {
@@ -174,6 +195,7 @@ impl Gaps {
                 levels: Saved::load(cache, &format!("levels in gap {participation}"))?,
                 unsettled: Saved::load(cache, &unsettled_field(participation))?,
                 depths: Saved::load(cache, &format!("depths in gap {participation}"))?,
+                overflow: Overflow::load(cache, participation)?,
             }),
         })
     }
@@ -182,7 +204,8 @@ impl Gaps {
 impl Part for Gaps {
     fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
         self.waiting.save(cache, batch);
-        for GapRecords { gap, levels, unsettled, depths } in self.each.values_mut() {
+        for GapRecords { gap, levels, unsettled, depths, overflow } in self.each.values_mut() {
+            overflow.save(cache, batch);
             unsettled.save(cache, batch);
             depths.save(cache, batch);
             gap.save(cache, batch);
@@ -216,7 +239,6 @@ impl Engine {
     /// Says which events are missing just before the present participation. They are fetched only
     /// when a user scrolls back to them.
     pub(crate) fn replace_frontier(&mut self, missing: &[OwnedEventId]) -> Result<()> {
-        let missing = &missing[missing.len().saturating_sub(FRONTIER_LIMIT)..];
         let GapRecords { gap, levels, .. } =
             self.gaps.get(&self.buffer.cache, self.log.participation())?;
         (gap.frontier, gap.ancestry) = (missing.to_vec(), Ancestry::including(missing));
@@ -240,10 +262,15 @@ impl Engine {
         ids: &[OwnedEventId],
         in_force: Levels,
     ) -> Result<()> {
-        let GapRecords { gap, levels, .. } = self.gaps.get(&self.buffer.cache, participation)?;
+        let GapRecords { gap, levels, overflow, .. } =
+            self.gaps.get(&self.buffer.cache, participation)?;
         let (oldest, mut added) = (gap.oldest, Vec::new());
         for id in ids {
-            if gap.frontier.len() < FRONTIER_LIMIT && !gap.frontier.contains(id) {
+            if gap.frontier.contains(id) {
+                continue;
+            } else if gap.frontier.len() >= FRONTIER_LIMIT {
+                overflow.push(&self.buffer.cache, gap.branch(id.clone()))?;
+            } else {
                 levels.reach(std::slice::from_ref(id), in_force);
                 gap.frontier.push(id.clone());
                 added.push(id.clone());
@@ -253,6 +280,37 @@ impl Engine {
             self.unsettle(LogIndex::start_of(participation), oldest)?;
         }
         self.keep_below(oldest, &added)
+    }
+
+    /// Fills the frontier up from its [overflow](super::overflow).
+    fn resume_overflow(&mut self, participation: u32) -> Result<()> {
+        while let GapRecords { gap, overflow, .. } =
+            self.gaps.get(&self.buffer.cache, participation)?
+            && gap.frontier.len() < ROOM_IN_FRONTIER
+            && let Some(Branch::V1 { id, is_ancestor }) = overflow.pop(&self.buffer.cache)?
+        {
+            if self.is_shown_as_history(&id, participation)? {
+                continue;
+            } else if is_ancestor {
+                self.resume_at(participation, &[id])?;
+            } else {
+                let in_force = self.levels_in(self.current.state())?;
+                self.add_to_frontier(participation, &[id], in_force)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Nobody serves the frontier, so it changes places with the branches that wait. Says whether any did.
+    pub(super) fn give_overflow_a_turn(&mut self, participation: u32) -> Result<bool> {
+        let GapRecords { gap, levels, overflow, .. } =
+            self.gaps.get(&self.buffer.cache, participation)?;
+        if overflow.is_empty() {
+            return Ok(false);
+        }
+        gap.narrow_to(0, overflow, &self.buffer.cache)?;
+        levels.keep_only(&[]);
+        self.resume_overflow(participation).map(|()| true)
     }
 
     pub(super) fn unsettled(
@@ -429,8 +487,8 @@ impl Engine {
             self.extend_ancestry(&mut gap, &page.auth, &event, was_hidden)?;
             gap.frontier.retain(|id| id != event.id());
         }
-        gap.frontier.drain(..gap.frontier.len().saturating_sub(FRONTIER_LIMIT));
-        gap.ancestry.keep_only(&gap.frontier);
+        let overflow = &mut self.gaps.get(&self.buffer.cache, participation)?.overflow;
+        gap.narrow_to(FRONTIER_LIMIT, overflow, &self.buffer.cache)?;
         levels.keep_only(&gap.frontier);
         self.keep_below(gap.oldest, &gap.frontier)?;
         if gap.frontier.is_empty() {
@@ -441,9 +499,10 @@ impl Engine {
             // A key may merely be late, so no page passes its event until that has had a second try.
             first_passed_at.map(|row| self.unsettle(row, gap.oldest)).transpose()?;
         }
-        let is_whole = gap.frontier.is_empty() && outcome.added > 0;
         let saved = self.gaps.get(&self.buffer.cache, participation)?;
         (*saved.gap, *saved.levels) = (gap, levels);
+        self.resume_overflow(participation)?;
+        let is_whole = self.extent_of_gap(participation)?.1 == 0 && outcome.added > 0;
         self.resume_branches()?;
         self.hand_backlog_to_backfill(participation)?;
         // The end of a resync does the same.

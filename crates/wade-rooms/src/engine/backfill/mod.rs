@@ -11,6 +11,7 @@ pub(super) mod excerpts;
 mod hidden_before;
 pub(super) mod history;
 pub(super) mod lineage;
+mod overflow;
 mod page;
 pub(super) mod redaction;
 mod side_branches;

@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// The rest of the frontier is left for the parents that a page brings.
-const ROOM_IN_FRONTIER: usize = FRONTIER_LIMIT / 2;
+pub(super) const ROOM_IN_FRONTIER: usize = FRONTIER_LIMIT / 2;
 const SEARCHED_AT_ONCE: u32 = 1024;
 
 pub(super) struct WaitingBranches {

@@ -42,7 +42,8 @@ impl Engine {
         if gap.lacks_an_ancestor() {
             self.stop_tracing_ancestry(participation)?;
         }
-        let Some(oldest) = self.buffer.log_row(gap.oldest)? else { return Ok(false) };
+        let has_changed = self.give_overflow_a_turn(participation)?;
+        let Some(oldest) = self.buffer.log_row(gap.oldest)? else { return Ok(has_changed) };
         let (reached, mut beyond) = (self.buffer.event(oldest.event)?.depth(), Vec::new());
         for index in self.small_state_with_auth_chain()? {
             let event = self.buffer.event(index)?;
@@ -59,7 +60,7 @@ impl Engine {
         beyond.sort_by_key(|event| Reverse(event.depth()));
         let ids = Vec::from_iter(beyond.iter().take(RESUMED_AT_ONCE).map(|it| it.id().to_owned()));
         self.resume_at(participation, &ids)?;
-        Ok(!ids.is_empty())
+        Ok(has_changed || !ids.is_empty())
     }
 
     /// Nothing if they are too many to read on the room's writer. A room of that size loses no event.

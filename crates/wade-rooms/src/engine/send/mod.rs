@@ -7,6 +7,7 @@ pub(super) mod further_joins;
 pub(super) mod hole_search;
 mod kicks;
 pub(super) mod local;
+mod lost_joins;
 pub(super) mod merge;
 pub(super) mod outbox;
 pub(super) mod rejoin;

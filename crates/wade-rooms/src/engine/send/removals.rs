@@ -249,6 +249,15 @@ impl Engine {
             let readable_until = earlier.map_or(LogIndex::MIN, |earlier| earlier.readable_until);
             let waiting = Waiting { since, readable_until, is_unaware: true };
             self.removals.waiting.insert(server, waiting);
+        } else if let Sign::JoinedOnABranch(event) = sign
+            && let Some((row, bar)) = self.first_bar_to(event, earlier.is_some())?
+            && earlier.as_ref().is_none_or(|earlier| !earlier.covers(bar))
+        {
+            let readable_until = earlier.map_or(LogIndex::MIN, |earlier| earlier.readable_until);
+            let (heads, events_end) = (vec![bar], EventIndex(bar.0 + 1));
+            let removal = Removal { heads, log_end: row.next(), events_end, readable_until };
+            self.save_removal(&server, &removal);
+            self.removals.make_due(server);
         } else if earlier.is_some() {
             self.removals.make_due(server);
         }

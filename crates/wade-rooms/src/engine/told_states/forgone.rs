@@ -9,8 +9,6 @@ use wade_graph::EventHash;
 
 use crate::{Result, engine::Engine};
 
-/// The list is saved whole. Any further event is done without in one state only, and is not sought.
-const MAX_FORGONE: usize = 16_384;
 /// How many of them a warning names.
 const NAMED: usize = 10;
 
@@ -22,8 +20,7 @@ impl Engine {
             room = %self.cache().id, count = events.len(), ?some,
             "no server has a usable copy of some events of the room's state, so it does without them until one does"
         );
-        let room = MAX_FORGONE.saturating_sub(self.supplied.forgone.len());
-        Arc::make_mut(&mut self.supplied.forgone).extend(events.into_iter().take(room));
+        Arc::make_mut(&mut self.supplied.forgone).extend(events);
     }
 
     /// See [`crate::Room::review_forgone`].

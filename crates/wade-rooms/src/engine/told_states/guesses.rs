@@ -15,8 +15,6 @@ use crate::{
     engine::{Engine, is_dummy, receive::authorize::AuthMode},
 };
 
-/// The list is saved whole. No witness is asked about one that has made way.
-const MAX_GUESSES: usize = 256;
 const MAX_HIDDEN_ANCESTORS: usize = 256;
 const RECENT_ROWS: u64 = 512;
 
@@ -27,9 +25,6 @@ impl Engine {
         if is_guess != self.supplied.guesses.at.contains(&event) {
             let all = Arc::make_mut(&mut self.supplied.guesses.at);
             if !all.remove(&event) {
-                if all.len() == MAX_GUESSES {
-                    all.pop_first();
-                }
                 all.insert(event);
             }
         }

@@ -40,7 +40,7 @@ impl View {
 
     /// Whether the witnesses are yet to be heard on some guess.
     pub fn has_unsettled_guess(&self) -> Result<bool> {
-        for &guess in &*self.status.guesses.at {
+        for &guess in self.status.guesses.at.iter().rev() {
             if !self.no_witness_can_tell(guess)? {
                 return Ok(true);
             }

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{Answer, Puppet, Server, User, World},
+    harness::{Answer, Puppet, Server, Speaks, User, World},
     security::attacker::{Member, event, invented_id, push},
 };
 
@@ -162,4 +162,54 @@ async fn a_user_cannot_fill_the_disk_with_small_requests_that_copy_a_rooms_state
         answer
     };
     is_soon_refused(upgrade).await;
+}
+
+#[tokio::test]
+async fn a_scroll_fetches_no_history_into_a_full_disk_and_goes_on_once_there_is_space() {
+    const MESSAGES: usize = 400;
+    let world = World::new();
+    let (mut hub, mut home) = (Server::new(&world), world.wade().await);
+    hub.set("limits.rate_limits", false).start().await;
+    let (ada, eve) = tokio::join!(hub.user("ada"), home.user("eve"));
+    let room = ada.create_public_room().await;
+    for number in 0..MESSAGES {
+        ada.say(&room, &number.to_string()).await;
+    }
+    eve.join(&room, hub.name()).await;
+    overfill(&mut home, &eve, &room).await;
+
+    let (mut from, mut seen) = (eve.token_now().await, 0);
+    loop {
+        let page =
+            eve.get(&format!("/rooms/{room}/messages?dir=b&limit=100&from={from}")).await.ok();
+        seen += page["chunk"].to_string().matches("m.room.message").count();
+        assert!(seen < MESSAGES, "the history was fetched");
+        from = page["end"].as_str().expect("the history has not ended").to_owned();
+        if page["chunk"] == json!([]) {
+            break;
+        }
+    }
+
+    home.set("storage.space_mib", 1024).crash_and_restart().await;
+    assert_eq!(eve.history(&room).await.len(), MESSAGES);
+}
+
+#[tokio::test]
+async fn a_state_is_not_fetched_into_a_full_disk_and_comes_once_there_is_space() {
+    let world = World::new();
+    let ((hub, gate), mut home) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
+    let (ada, eve) = tokio::join!(hub.user("ada"), home.user("eve"));
+    let room = ada.create_public_room().await;
+    gate.hold("/state");
+    eve.join(&room, hub.name()).await;
+    overfill(&mut home, &eve, &room).await;
+
+    // A request may have been made before the disk was first measured.
+    gate.invent("/state", json!({}));
+    gate.release();
+
+    home.logs("the room's state waits for space on the disk").await;
+    gate.invent_nothing();
+    home.set("storage.space_mib", 1024).crash_and_restart().await;
+    assert_eq!(eve.state(&room).await, ada.state(&room).await);
 }

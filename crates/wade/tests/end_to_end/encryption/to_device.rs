@@ -452,7 +452,6 @@ async fn messages_stay_in_order_after_a_peer_has_failed_on_all_of_them() {
 
 /// An older Synapse repeats such a transaction unchanged, before anything else.
 #[tokio::test]
-#[should_panic(expected = "known issue: a backlog of room keys is refused for its size")]
 async fn a_backlog_of_a_hundred_very_large_edus_is_taken_in_one_transaction() {
     let world = World::new();
     let (server, bob, peer) = with_a_member(&world).await;
@@ -462,6 +461,29 @@ async fn a_backlog_of_a_hundred_very_large_edus_is_taken_in_one_transaction() {
 
     let status = push_all(&peer, &server, &Vec::from_iter((0..100).map(keys))).await.status;
 
-    assert!(status != 413, "known issue: a backlog of room keys is refused for its size");
     assert_eq!(status, 200);
+}
+
+#[tokio::test]
+async fn a_transaction_that_is_too_large_for_memory_is_delivered_once_and_in_order() {
+    let world = World::new();
+    let (server, bob, peer) = with_a_member(&world).await;
+    let edu = |id: &str, device: &str, size| {
+        direct(&peer, "ada", id, json!({ &bob.id: { device: padded(id, size) } }))
+    };
+    let odd = r#"]}\"\"#;
+    let edus = [
+        edu("first", "*", 0),
+        edu("large", "*", 5 << 20),
+        edu(odd, "*", 0),
+        edu("invalid", "GONE", wade_limits::sizes::TRANSACTION),
+        edu("last", "*", 0),
+    ];
+
+    push_all(&peer.impostor(&world), &server, &edus[3..]).await.refused(413, "M_TOO_LARGE");
+    for _ in 0..2 {
+        push_all(&peer, &server, &edus).await.ok();
+    }
+
+    assert_eq!(drained(&bob).await, ["first", "large", odd, "last"]);
 }

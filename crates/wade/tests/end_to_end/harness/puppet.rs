@@ -199,6 +199,11 @@ impl Puppet {
         self.inbox.borrow().readers.iter().filter_map(Weak::upgrade).any(|it| it.contains(&origin))
     }
 
+    /// From now on it serves `event`, as if that had been pushed to it.
+    pub(crate) fn keep(&self, event: Value) {
+        self.inbox.send_modify(|inbox| inbox.events.push(event));
+    }
+
     /// From now on it denies having the events that it was pushed.
     pub(crate) fn serve_no_events(&self) {
         self.inbox.send_modify(|inbox| inbox.serves_no_events = true);

@@ -180,7 +180,7 @@ async fn a_newcomers_first_message_waits_for_its_join_while_strangers_have_used_
 }
 
 /// Only the newcomer has its join, and the `unheard` messages between that and the one that it pushes.
-async fn a_newcomer_speaks_after_the_flood(unheard: usize) {
+async fn a_newcomer_speaks_after_the_flood(unheard: usize, serves_by_id: bool) {
     let victim = Victim::new().await;
     let Victim { world, server, room, ada, .. } = &victim;
     use_up_the_strangers_share(&victim).await;
@@ -201,25 +201,25 @@ async fn a_newcomer_speaks_after_the_flood(unheard: usize) {
         chain.push(event(&newcomer, room, fields));
     }
     let words = chain.pop().unwrap();
+    chain.iter().filter(|_| serves_by_id).for_each(|(_, event)| newcomer.keep(json!(event)));
     said.set(chain).unwrap();
 
     let answer = push(&newcomer, server.name(), [words.clone()]).await;
 
-    assert!(answer.status == 200, "known issue: an outsider's junk keeps a newcomer out");
+    answer.ok();
     ada.sees(room, &words.0).await;
 }
 
 #[tokio::test]
 async fn a_newcomers_message_is_taken_with_its_ancestors_after_a_flood_if_its_join_comes_no_other_way()
  {
-    a_newcomer_speaks_after_the_flood(0).await;
-    a_newcomer_speaks_after_the_flood(10).await;
+    a_newcomer_speaks_after_the_flood(0, false).await;
+    a_newcomer_speaks_after_the_flood(10, false).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an outsider's junk keeps a newcomer out")]
 async fn a_newcomers_message_is_taken_after_a_flood_though_its_join_lies_far_back() {
-    a_newcomer_speaks_after_the_flood(20).await;
+    a_newcomer_speaks_after_the_flood(20, true).await;
 }
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use http::StatusCode;
 use serde_json::json;
 
 use crate::{
-    harness::{Puppet, Speaks, World, eventually},
+    harness::{Puppet, Server, Speaks, World, eventually},
     joining::{converge, is_partial, public_room},
 };
 
@@ -231,4 +231,60 @@ async fn a_join_that_is_sent_as_a_state_event_does_not_wait_for_full_state() {
             .await;
     }
     assert!(is_partial(&bob, &room).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a newcomer whom nobody announces reads nothing")]
+async fn a_newcomer_reads_though_its_plain_resident_has_not_told_the_room_of_it() {
+    loop {
+        let world = World::new();
+        let [(mut hub, hubs_gate), (mut far, fars_gate)] =
+            [(); 2].map(|()| world.behind_a_gate(Speaks::PlainMatrix));
+        let mut home = Server::new(&world);
+        for server in [&mut hub, &mut far, &mut home] {
+            server.set("federation.repair", false).start().await;
+        }
+        let (ada, bob, cleo) = tokio::join!(hub.user("ada"), far.user("bob"), home.user("cleo"));
+        let room = ada.create_public_room().await;
+        bob.join(&room, hub.name()).await;
+        bob.state(&room).await;
+        fars_gate.shut_out(hub.name());
+        hubs_gate.shut_out(far.name());
+
+        cleo.join(&room, hub.name()).await;
+        let key = format!("m.room.member/{}", cleo.id);
+        let is_known = async || (bob.content(&room, &key).await.status == 200).then_some(());
+        let known = eventually("the room knows of Cleo", is_known);
+        let is_prompt = tokio::time::timeout(Duration::from_secs(3), known).await.is_ok();
+
+        // A resident that a busy machine has made slow is another case.
+        if !home.log().contains("the resident is silent") {
+            return assert!(
+                is_prompt,
+                "known issue: a newcomer whom nobody announces reads nothing"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a rejoin takes over 3 s to be refused")]
+async fn a_rejoin_is_answered_at_once_if_one_resident_is_behind_and_the_others_silent() {
+    let world = World::new();
+    let ((hub, gate), (home, _gate)) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.gated(Speaks::PlainMatrix));
+    let ((_, room), cleo) = tokio::join!(public_room(&hub), home.user("cleo"));
+    cleo.join(&room, hub.name()).await;
+    cleo.state(&room).await;
+    gate.invent("/send/", json!({ "pdus": {} }));
+    cleo.leave(&room).await;
+    let mut via = hub.name().to_owned();
+    for _ in 0..5 {
+        let silent = world.site(Router::new().fallback(future::pending::<()>)).await;
+        via = format!("{silent}&via={via}");
+    }
+
+    let answer = tokio::time::timeout(Duration::from_secs(3), cleo.try_join(&room, &via));
+
+    assert!(answer.await.is_ok(), "known issue: a rejoin takes over 3 s to be refused");
 }

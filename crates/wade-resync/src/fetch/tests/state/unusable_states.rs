@@ -171,3 +171,27 @@ fn other_events_get_turns_while_many_servers_deny_the_state_at_the_join_and_its_
 
     assert!(time.is_some_and(|it| it.as_secs() < 10), "{time:?}");
 }
+
+#[test]
+#[should_panic(expected = "known issue: each liar about an older state adds two minutes")]
+fn liars_about_an_older_state_do_not_delay_it_by_ten_minutes_if_the_one_at_the_join_is_unusable() {
+    let members = ["a", "b", "c", "d", "e", "f", "g", "h"];
+    let is_in_time = |knower: &str| {
+        let mut story = Story::joined_through(&["resident"], &members);
+        let effects = story.boundary_event("parent", "resident");
+        story.boundary_event("older", "resident");
+        let conduct = |it: &Request| match *it == request("older", knower) {
+            true => (Outcome::Supplied, 1),
+            false => (Outcome::Unusable, 1),
+        };
+        time_until_supplied(&mut story, effects, conduct).is_some()
+    };
+
+    let in_time = members.map(is_in_time);
+
+    assert!(in_time.contains(&true));
+    assert!(
+        !in_time.contains(&false),
+        "known issue: each liar about an older state adds two minutes"
+    );
+}
