@@ -13,5 +13,4 @@ Clients are given the event again, and a server that has only a stripped copy se
 
 **The cost.** Whoever may demote a moderator can bring back the state that they redacted, by citing old parents.
 
-**What is left.** A redaction that crosses its sender's ban or kick is soft-failed where it comes second: `a_topics_redaction_that_crosses_its_senders_ban_has_one_outcome_in_either_order` is expected to fail.
-Content that was erased from the disk before the demotion came stays erased. A difference from before this fix ends only when that part of the log is next authorized again.
+**What is left.** Content that was erased from the disk before the demotion came stays erased. A difference from before this fix ends only when that part of the log is next authorized again.

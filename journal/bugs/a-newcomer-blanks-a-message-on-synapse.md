@@ -1,4 +1,4 @@
-# A newcomer blanks a message on Synapse (open)
+# A newcomer blanks a message on Synapse
 
 **Found by** a model testing the core.
 
@@ -6,6 +6,11 @@
 
 **The cause.** We serve what we hold, even if that is stripped and the asker is owed it whole.
 
-**The fix.** None yet. If we only withheld the copy, Synapse might drop what follows it for as long as no other server is in reach. To withhold it while its own server lives is untried.
+**The fix.** A plain server is not served or pushed such a copy while a member that may read the message has it (`blank_copies.rs`). We ask up to four, its own server first.
+One that is silent counts if it has answered in the last ten minutes. If none is left the copy is given, since Synapse drops what follows an event that it lacks.
 
-**The test.** `an_honest_newcomer_blanks_no_message_on_synapse` is expected to fail.
+**The cost.** Until Synapse hears from such a member, it lacks the newcomer's first messages too. Its request can take 3 s longer.
+
+**What is left.** The message is blanked if those members are all down for longer. A server that may read it, and is still seeking its content, serves what it has.
+
+**The tests.** `a_plain_member_gets_a_newcomers_blank_copy_only_once_no_other_reader_is_left` and `an_honest_newcomer_blanks_no_message_on_synapse`.

@@ -12,3 +12,4 @@ If such state does come whole, the last 2,000 events of history are fetched, wit
 **The tests.** The stories `a-newcomer-takes-no-redacted-topic-from-a-witness` and `a-newcomer-takes-no-redacted-topic-from-synapse`.
 
 **What is left.** If the event's own server is gone or has missed the redaction too, and that is further back, the text is shown until somebody scrolls there.
+`a_newcomer_shows_no_redacted_topic_though_its_own_server_has_missed_the_redaction` is expected to fail.

@@ -4,8 +4,10 @@
 
 **How it showed.** A user left a room, and was invited, banned, unbanned and invited again. As she accepted, her running sync put the room under `leave` with the old ban.
 
-**The cause,** from reading: the rejoin first catches up, which makes the old ban her membership record in place of the newer invite.
+**The cause.** The rejoin first catches up, which made the old ban her membership record in place of the newer invite.
 
-**Not fixed.**
+**The fix.** While we are out, an invite or a knock from outside is not replaced by the exit that the user was shown before it, or by what led to that exit.
 
-**The test.** `a_rejoin_shows_a_running_sync_no_old_ban` is expected to fail.
+**What is left,** from reading: an earlier ban that is fetched before the last one looks like a ban that has crossed the invite, and is shown.
+
+**The test.** `a_rejoin_shows_a_running_sync_no_old_ban`.

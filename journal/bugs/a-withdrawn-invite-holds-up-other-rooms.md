@@ -1,11 +1,12 @@
-# A withdrawn invite holds up other rooms
+# A withdrawn invite held up other rooms
 
 **Found by** a model testing the fix for invites that outlast a ban.
 
-**How it shows.** The inviter's server hangs, and a third server withdraws the invite. That server's next message, in any room, is up to 10 s late.
+**How it showed.** The inviter's server hung, and a third server withdrew the invite. That server's next message, in any room, was up to 10 s late.
 
-**The cause.** `is_borne_out` asks the inviter's server within the transaction.
+**The cause.** The inviter's server was asked within the transaction.
 
-**Not fixed,** for want of time. It needs a bounded queue that outlasts a restart. The earlier bug was worse, so its fix stays.
+**The fix.** The removal is stored, and that server is asked in the background for as long as the invite stands, also after a restart (`disputed_invites.rs`).
+So the invite now also ends if that server was down or behind. The removals of up to eight servers are kept for an invite.
 
-**Test.** The story `a_withdrawn_invite_holds_up_no_other_room` is expected to fail.
+**The tests.** `a_withdrawn_invite_holds_up_no_other_room` and `a_ban_ends_an_invite_once_the_inviters_server_answers_though_we_have_restarted`.

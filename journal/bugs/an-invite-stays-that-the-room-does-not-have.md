@@ -11,6 +11,7 @@ It also ends by a later kick from the inviter's own server that does not cite it
 
 **The cost.** Once the inviter's server has left, any member can end the invite.
 
-**What is left.** The invite stays if a plain inviter's server is out of reach just then, or hears of the removal several seconds after us. A failed invite still hides a knock until that is answered.
+**What is left.** The invite stays while the inviter's server is out of reach. A failed invite still hides a knock until that is answered:
+`a_knock_is_still_shown_after_an_invite_that_failed` is expected to fail.
 
 **The test.** `a_ban_ends_an_invite_though_the_inviter_has_left` and `a_refusal_ends_a_knock_despite_a_failed_invite`.

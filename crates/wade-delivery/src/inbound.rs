@@ -5,6 +5,7 @@
 
 mod admission;
 mod ancestors;
+mod disputed_invites;
 pub mod joins;
 mod key_queue;
 mod receipts;
@@ -37,9 +38,10 @@ use wade_store::Store;
 
 pub use self::reminders::{Reminder, Reminders, Sighting};
 use self::{
-    admission::Admission, joins::Joins, key_queue::KeyQueue, refusals::Refusals, spool::Spool,
+    admission::Admission, disputed_invites::DisputedInvites, joins::Joins, key_queue::KeyQueue,
+    refusals::Refusals, spool::Spool,
 };
-use crate::outside::{Revived, ends, follows, is_borne_out, revived, standing};
+use crate::outside::{Revived, disputes, ends, follows, revived, standing};
 
 /// Less than senders wait for an answer.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -59,6 +61,7 @@ pub struct Inbox {
     joins: Joins,
     reminders: Reminders,
     key_queue: KeyQueue,
+    disputed_invites: DisputedInvites,
     pub(crate) spool: Spool,
     admission: Admission,
     refusals: Refusals,
@@ -108,6 +111,9 @@ impl Inbox {
         let key_queue =
             KeyQueue::open(store.clone(), rooms.clone(), peer_clients.clone(), spool.clone())
                 .await?;
+        let transport = peer_clients.transport.clone();
+        let disputed_invites =
+            DisputedInvites::open(store.clone(), rooms.clone(), transport).await?;
         Ok(Self {
             store,
             rooms,
@@ -115,6 +121,7 @@ impl Inbox {
             joins,
             reminders,
             key_queue,
+            disputed_invites,
             spool,
             admission: Admission::default(),
             refusals: Refusals::new(),
@@ -343,10 +350,12 @@ impl Inbox {
             let Some(event) = usable(parse(standing.version, room, pdu)) else { continue };
             let event = usable(self.peer_clients.verifier.verify_one(&way, event).await);
             let pusher = matches!(route, Route::Transaction).then_some(&**origin);
-            let (Some(event), transport) = (event, &self.peer_clients.transport) else { continue };
-            if !ends(&event, &standing.event, pusher)
-                && !is_borne_out(transport, &event, &standing.event).await
-            {
+            let Some(event) = event else { continue };
+            if !ends(&event, &standing.event, pusher) {
+                if disputes(&event, &standing.event) {
+                    self.disputed_invites.note(&user, standing.event.id(), &event).await?;
+                    return Ok(Some(event.id().to_owned()));
+                }
                 continue;
             }
             let known = standing.replaces.as_deref().or(Some(standing.event.id()));

@@ -1,21 +1,10 @@
 //! Invites and knocks in rooms whose graph we do not follow.
 
-use std::time::Duration;
-
-use ruma::{
-    EventId, OwnedEventId, RoomId, ServerName, UserId,
-    api::federation::membership::prepare_join_event::v1 as make_join, serde::Raw,
-};
+use ruma::{EventId, OwnedEventId, RoomId, ServerName, UserId};
 use serde_json::value::RawValue;
-use tokio::time;
 use wade_graph::{Membership, Pdu, RoomVersion, Unverified};
-use wade_net::Transport;
-use wade_resync::peer_client::TEMPLATE_LIMITS;
 use wade_rooms::{MembershipRecord, Rooms};
 use wade_store::{Result, Store, knocks::BegunKnock};
-
-/// A removal may reach us before it reaches the inviter's server.
-const PAUSES: [Duration; 3] = [Duration::ZERO, Duration::from_millis(500), Duration::from_secs(2)];
 
 /// An invite or a knock that a peer may end.
 pub(crate) struct Standing {
@@ -75,7 +64,7 @@ pub fn event_of(knock: &BegunKnock) -> Option<(RoomVersion, Pdu)> {
     parse_as(&knock.id, serde_json::from_str(&knock.pdu).ok()?)
 }
 
-fn parse_as(id: &EventId, pdu: &RawValue) -> Option<(RoomVersion, Pdu)> {
+pub(crate) fn parse_as(id: &EventId, pdu: &RawValue) -> Option<(RoomVersion, Pdu)> {
     RoomVersion::ALL.into_iter().rev().find_map(|version| {
         let event = Unverified::parse(version, pdu).ok()?;
         (event.id() == id).then(|| (version, event.claimed().clone()))
@@ -99,7 +88,7 @@ pub(crate) async fn standing(
 }
 
 /// [`outside_event`], or else the one that the room's graph brought while we followed that.
-async fn invite_or_knock(
+pub(crate) async fn invite_or_knock(
     store: &Store,
     rooms: &Rooms,
     user: &UserId,
@@ -142,29 +131,8 @@ pub(crate) fn ends(event: &Pdu, standing: &Pdu, pusher: Option<&ServerName>) -> 
     }
 }
 
-/// Whether the inviter's server bears out a third server's `removal` that cites the `invite`. A plain server
-/// passes none on, so it is asked for a join's template. If it has left, only the others can say.
-pub(crate) async fn is_borne_out(transport: &Transport, removal: &Pdu, invite: &Pdu) -> bool {
-    let inviters = invite.sender().server_name();
-    let Some(user) = invite.target() else { return false };
-    if !ends(removal, invite, Some(inviters))
-        || removal.auth_events().iter().all(|it| it != invite.id())
-    {
-        return false;
-    }
-    let mut request = make_join::Request::new(invite.room_id().to_owned(), user.to_owned());
-    request.ver = RoomVersion::ALL.map(RoomVersion::id).into();
-    for pause in PAUSES {
-        time::sleep(pause).await;
-        let template = match transport.send_within(inviters, request.clone(), TEMPLATE_LIMITS).await
-        {
-            Ok(offer) => Raw::<()>::from_json(offer.event),
-            Err(error) => return matches!(error.denial().map(u16::from), Some(403 | 404)),
-        };
-        let cited = template.get_field::<Vec<OwnedEventId>>("auth_events").ok().flatten();
-        if cited.iter().flatten().any(|it| it == removal.id()) {
-            return true;
-        }
-    }
-    false
+/// Whether `removal` would end the `invite` if the inviter's server bore it out.
+pub(crate) fn disputes(removal: &Pdu, invite: &Pdu) -> bool {
+    ends(removal, invite, Some(invite.sender().server_name()))
+        && removal.auth_events().iter().any(|cited| cited == invite.id())
 }

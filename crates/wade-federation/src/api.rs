@@ -37,6 +37,7 @@ mod welcome;
 use wade_accounts::OpenIdTokens;
 use wade_appservices::Appservices;
 use wade_delivery::{
+    blank_copies::BlankCopies,
     gossip::Gossip,
     inbound::Inbox,
     outbound::{DelegateService, Delivery},
@@ -77,6 +78,7 @@ wade_http::services! {
     #[derive(Clone)]
     pub(crate) struct Api {
         pub(crate) appservices: Appservices,
+        pub(crate) blank_copies: BlankCopies,
         pub(crate) directory: Directory,
         pub(crate) edu_handlers: EduHandlers,
         pub(crate) identity_keys: IdentityKeys,

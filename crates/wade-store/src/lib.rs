@@ -65,6 +65,7 @@ mod tables;
 #[cfg(test)]
 mod tests;
 pub mod unannounced_profiles;
+mod unconfirmed_removals;
 mod value;
 
 pub use self::{

@@ -156,10 +156,10 @@ impl Memberships {
                 Err(refusal)
                     if is_invited && has_peers && *refusal.errcode() == ErrorCode::Forbidden => {}
                 Err(refusal) if !may_be_granted_elsewhere(&refusal) => return Err(refusal),
-                Err(_) => {
+                Err(refusal) => {
                     via.extend(room.read(servers_with_power).await?);
                     return self
-                        .join_elsewhere_or_later(&room, user, &via, content, &unsettled)
+                        .join_elsewhere_or_later(&room, user, &via, content, &unsettled, refusal)
                         .await;
                 }
             }
@@ -186,6 +186,7 @@ impl Memberships {
         via: &[OwnedServerName],
         content: CanonicalJsonObject,
         unsettled: &[Room],
+        mut own_refusal: MatrixError,
     ) -> Result<()> {
         let Err(failure) = self.remote.join(room.id(), user, via, content.clone()).await else {
             return Ok(());
@@ -196,11 +197,19 @@ impl Memberships {
         while let Some(wait) = waits.next().await {
             wait?;
             match self.join_here(room, user, content.clone()).await {
-                Err(refusal) if may_be_granted_elsewhere(&refusal) => {}
+                Err(refusal) if may_be_granted_elsewhere(&refusal) => own_refusal = refusal,
                 outcome => return outcome,
             }
         }
-        Err(failure.into())
+        let failure = MatrixError::from(failure);
+        Err(match (failure.errcode(), own_refusal.errcode()) {
+            // We would be in any room that our own user is in.
+            (ErrorCode::NotFound, ErrorCode::UnableToAuthorizeJoin) => {
+                MatrixError::forbidden("You are in none of the rooms that give access to this one")
+            }
+            (ErrorCode::NotFound, ErrorCode::UnableToGrantJoin) => own_refusal,
+            _ => failure,
+        })
     }
 
     pub(super) async fn knock(

@@ -24,7 +24,10 @@ use super::{
     Shared,
     machine::{Outcome, RoundKind},
 };
-use crate::transaction::{MAX_PDUS, Transaction, says_busy};
+use crate::{
+    blank_copies::BlankCopies,
+    transaction::{MAX_PDUS, Transaction, says_busy},
+};
 
 /// What one visit may cost. The next goes on from there.
 pub(super) const MAX_PAGES: usize = 2000;
@@ -452,10 +455,17 @@ impl Round {
         Ok(())
     }
 
-    /// Passes over any event that the peer fails on although it takes an empty transaction. Says
-    /// whether there was none.
+    /// Passes over any event that the peer fails on although it takes an empty transaction, and any
+    /// that it is to [get elsewhere](BlankCopies). Says whether there was none.
     pub(super) async fn send_page(&self, events: &[Disclosed]) -> Result<bool> {
-        let (mut parts, mut has_taken_all) = (vec![events], true);
+        let clients = &self.shared.peer_clients;
+        let copies =
+            BlankCopies { keys: clients.keys.clone(), transport: clients.transport.clone() };
+        let ids = events.iter().map(|event| event.id().to_owned()).collect();
+        let withheld = copies.withheld_from(&self.peer, &self.room, ids).await?;
+        let events =
+            Vec::from_iter(events.iter().filter(|it| !withheld.contains(it.id())).cloned());
+        let (mut parts, mut has_taken_all) = (vec![&events[..]], withheld.is_empty());
         while let Some(part) = parts.pop() {
             let Err(failure) = self.send_transaction(part).await else { continue };
             if failure.anybodys_refusal().is_some_and(says_busy) {

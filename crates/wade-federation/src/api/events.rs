@@ -11,7 +11,7 @@ use ruma::{
     api::federation::event::{get_event::v1 as event, get_missing_events::v1 as missing},
 };
 use serde_json::value::RawValue;
-use wade_delivery::outbound::DelegateService;
+use wade_delivery::{blank_copies::BlankCopies, outbound::DelegateService};
 use wade_graph::{Event, EventHash, Identity};
 use wade_http::MatrixError;
 use wade_protocol::backfill;
@@ -29,7 +29,13 @@ use super::{
 const MAX_EVENTS: usize = 100;
 
 pub(crate) async fn event(
-    (rooms, us, cross_checks, store): (Rooms, Arc<Identity>, CrossChecks, Store),
+    (rooms, us, cross_checks, store, blank_copies): (
+        Rooms,
+        Arc<Identity>,
+        CrossChecks,
+        Store,
+        BlankCopies,
+    ),
     Peer(origin): Peer,
     event::Request { event_id, .. }: event::Request,
 ) -> wade_http::Result<event::Response> {
@@ -54,7 +60,10 @@ pub(crate) async fn event(
     for room in candidates {
         match find_copy(&rooms, &room, &cross_checks, &origin, &event_id).await {
             Ok(None) => denial = unknown(),
-            Ok(Some(pdu)) => return Ok(answer(pdu)),
+            Ok(Some(pdu)) => {
+                refuse_blank(&blank_copies, &origin, &room, vec![event_id]).await?;
+                return Ok(answer(pdu));
+            }
             Err(reason) => denial = reason.into(),
         }
     }
@@ -64,6 +73,19 @@ pub(crate) async fn event(
         denial = Denial::from(wade_rooms::Error::PartialState).into();
     }
     Err(denial)
+}
+
+/// Has `server` ask again, or elsewhere, if one of `events` would be blank for good there.
+async fn refuse_blank(
+    blank_copies: &BlankCopies,
+    server: &ServerName,
+    room: &Room,
+    events: Vec<OwnedEventId>,
+) -> Result<()> {
+    match blank_copies.withheld_from(server, room, events).await?.is_empty() {
+        true => Ok(()),
+        false => Err(wade_rooms::Error::PartialState.into()),
+    }
 }
 
 /// A peer may give up an event that is denied. So if one only awaits the room's witnesses, they are
@@ -110,7 +132,12 @@ async fn seek_state_if_owed(
 }
 
 pub(crate) async fn missing_events(
-    (rooms, delegate_service, read_limiter): (Rooms, DelegateService, ReadLimiter),
+    (rooms, delegate_service, read_limiter, blank_copies): (
+        Rooms,
+        DelegateService,
+        ReadLimiter,
+        BlankCopies,
+    ),
     Peer(origin): Peer,
     request: missing::Request,
 ) -> wade_http::Result<missing::Response> {
@@ -133,20 +160,29 @@ pub(crate) async fn missing_events(
         let needs_more =
             events.iter().any(|it| is_too_shallow(it) && parents.iter().any(|id| id == it.id()));
         let events = events.into_iter().rev().filter(|it| needs_more || !is_too_shallow(it));
-        events.filter_map(|event| as_seen_by(view, server, event).transpose()).collect()
+        let copies = events.filter_map(|event| view.copy_for(server, event).transpose());
+        Ok(copies.collect::<wade_rooms::Result<Vec<_>>>()?)
     };
     let read = read_until_removal(&rooms, &room_id, &origin, read);
-    Ok(missing::Response::new(read_limiter.in_turn(ReadKind::Small, read).await?))
+    let mut copies = read_limiter.in_turn(ReadKind::Small, read).await?;
+    if let Some(room) = rooms.get(&room_id) {
+        let ids = copies.iter().map(|copy| copy.id().to_owned()).collect();
+        let withheld =
+            blank_copies.withheld_from(&origin, &room, ids).await.map_err(Denial::from)?;
+        copies.retain(|copy| !withheld.contains(copy.id()));
+    }
+    Ok(missing::Response::new(copies.iter().map(|copy| copy.json().to_owned()).collect()))
 }
 
 /// A page ends before a spooled event, or a message whose state we have yet to learn. If that is its first, the
 /// peer is to ask again.
 pub(crate) async fn backfill(
-    (rooms, us, read_limiter, mode): (
+    (rooms, us, read_limiter, mode, blank_copies): (
         Rooms,
         Arc<Identity>,
         ReadLimiter,
         wade_protocol::ExtensionMode,
+        BlankCopies,
     ),
     Peer(origin): Peer,
     backfill::Request { room_id, v: mut from, limit, .. }: backfill::Request,
@@ -158,6 +194,7 @@ pub(crate) async fn backfill(
         }
         let (mut pdus, mut rejected, mut stateless) = (Vec::new(), Vec::new(), None);
         let (mut cited, mut lacking) = (BTreeSet::from_iter(from.iter().cloned()), Vec::new());
+        let mut given = Vec::new();
         for event in walk_back(view, &from, HashSet::new(), limit)? {
             // What a page lacks, the peer takes for lost, and it goes on without.
             if view.is_withheld_for_now(server, &event)? {
@@ -174,7 +211,10 @@ pub(crate) async fn backfill(
             cited.remove(event.id());
             cited.extend(event.prev_events().iter().cloned());
             match copy {
-                Some(json) => pdus.push(json),
+                Some(json) => {
+                    pdus.push(json);
+                    given.push(event.id().to_owned());
+                }
                 None => lacking.push(event.id().to_owned()),
             }
             if is_any_only_spooled(view, event.prev_events())? {
@@ -189,10 +229,17 @@ pub(crate) async fn backfill(
         let lacking = (mode == wade_protocol::ExtensionMode::Extended).then_some(lacking);
         let (origin, origin_server_ts) =
             (us.server_name.clone(), MilliSecondsSinceUnixEpoch::now());
-        Ok((backfill::Response { origin, origin_server_ts, pdus, rejected, lacking }, stateless))
+        Ok((
+            backfill::Response { origin, origin_server_ts, pdus, rejected, lacking },
+            given,
+            stateless,
+        ))
     };
     let read = read_as_member(&rooms, &room_id, &origin, read);
-    let (page, stateless) = read_limiter.in_turn(ReadKind::Small, read).await?;
+    let (page, given, stateless) = read_limiter.in_turn(ReadKind::Small, read).await?;
+    if let Some(room) = rooms.get(&room_id) {
+        refuse_blank(&blank_copies, &origin, &room, given).await?;
+    }
     if let Some((room, event)) = rooms.get(&room_id).zip(stateless) {
         // The answer is the same if the disk is full.
         room.seek_state_before(event).await.ok();

@@ -6,8 +6,8 @@ use wade_graph::{Draft, RoomVersion};
 use wade_store::{Sqlite, Store};
 
 use super::{
-    latecomers::{MALLORY, ada_joins, chatter, follow, room},
-    model::{FOUNDER, Model, draft, member, message, redacted_copy, reissued},
+    latecomers::{MALLORY, ada_joins, chatter, follow, room, scroll_back},
+    model::{FOUNDER, Model, draft, member, message, redacted_copy, reissued, topic},
     server::Server,
 };
 use crate::LogIndex;
@@ -65,7 +65,7 @@ fn outcomes_for_a_topic(change: impl Fn(&Model) -> Draft) -> [bool; 2] {
         let mut model = room();
         let mut server = ada_joins(&mut model);
         server.resync(&model);
-        let fork = [model.add(super::model::topic(FOUNDER, "Lathes"))];
+        let fork = [model.add(topic(FOUNDER, "Lathes"))];
         server.push(&model, &fork[0]);
         let crossing = redact(&mut model, MALLORY, &fork[0]);
         let mut order = [crossing, model.add_after(change(&model), &fork, &[])];
@@ -87,10 +87,64 @@ fn a_topics_redaction_that_crosses_its_senders_demotion_has_one_outcome_in_eithe
 }
 
 #[test]
-#[should_panic(expected = "known issue: the state's content depends on the order of arrival")]
 fn a_topics_redaction_that_crosses_its_senders_ban_has_one_outcome_in_either_order() {
-    let [one, other] = outcomes_for_a_topic(|_| member(FOUNDER, MALLORY, "ban"));
-    assert_eq!(one, other, "known issue: the state's content depends on the order of arrival");
+    for removal in ["ban", "leave"] {
+        assert_eq!(outcomes_for_a_topic(|_| member(FOUNDER, MALLORY, removal)), [false; 2]);
+    }
+    assert_eq!(outcomes_for_a_topic(|_| member(FOUNDER, BOB, "ban")), [true; 2]);
+}
+
+/// Mallory redacts one topic before her ban, and the next topic and a message beside it. Gives those three.
+fn redactions_around_a_ban(model: &mut Model, banner: &str) -> [OwnedEventId; 3] {
+    let targets = [topic(FOUNDER, "Spam"), topic(FOUNDER, "Lathes"), message(FOUNDER, "Oops")];
+    let targets = targets.map(|draft| model.add(draft));
+    let fork = [redact(model, MALLORY, &targets[0])];
+    redact(model, MALLORY, &targets[1]);
+    redact(model, MALLORY, &targets[2]);
+    model.add_after(member(banner, MALLORY, "ban"), &fork, &[]);
+    targets
+}
+
+#[test]
+fn a_newcomer_applies_no_redaction_of_state_that_has_crossed_its_senders_ban() {
+    for is_history in [false, true] {
+        let mut model = room();
+        let early = (!is_history).then(|| ada_joins(&mut model));
+        let start = model.order.len();
+        let targets = redactions_around_a_ban(&mut model, FOUNDER);
+        chatter(&mut model);
+        let mut server = early.unwrap_or_else(|| ada_joins(&mut model));
+        if !is_history {
+            follow(&mut server, &model, start);
+        }
+
+        server.resync(&model);
+        scroll_back(&mut server, &model);
+
+        for _ in 0..2 {
+            let outcome = targets.each_ref().map(|id| is_redacted(&server, id));
+            assert_eq!(outcome, [true, false, true], "{is_history}");
+            authorize_all_again(&mut server);
+        }
+    }
+}
+
+#[test]
+fn a_topics_redaction_comes_back_if_the_ban_that_it_crossed_loses() {
+    let mut model = room();
+    model.add(member(BOB, BOB, "join"));
+    model.add(model.levels(FOUNDER, json!({MALLORY: 50, BOB: 75})));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let (start, fork) = (model.order.len(), model.heads());
+    let targets = redactions_around_a_ban(&mut model, BOB);
+    follow(&mut server, &model, start);
+    assert_eq!(targets.each_ref().map(|id| is_redacted(&server, id)), [true, false, true]);
+
+    let demotion = model.add_after(model.levels(FOUNDER, json!({MALLORY: 50})), &fork, &[]);
+    server.push(&model, &demotion);
+
+    assert_eq!(targets.each_ref().map(|id| is_redacted(&server, id)), [true; 3]);
 }
 
 #[test]

@@ -261,6 +261,13 @@ impl Store {
         self.values(sql, params![room.key(since.0), room.keys().end])
     }
 
+    /// The redactions from `since` on. It too reads them all.
+    pub fn redactions_since(&self, room: RoomNumber, since: EventIndex) -> Result<Vec<EventIndex>> {
+        let sql = "SELECT key FROM redactions WHERE key >= ?1 AND key < ?2";
+        let keys = self.values(sql, params![room.key(since.0), room.keys().end])?;
+        Ok(keys.into_iter().map(index_of).collect())
+    }
+
     pub fn state_node(&self, room: RoomNumber, id: NodeId) -> Result<Node> {
         let node = self.record(Table::Nodes, room, id.0.get())?;
         unpack(&node.ok_or_else(|| Error::damaged("a state node is gone"))?)

@@ -84,6 +84,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("spooled_hashes.sql"),
     include_str!("carried_settings.sql"),
     include_str!("presence.sql"),
+    include_str!("unconfirmed_removals.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

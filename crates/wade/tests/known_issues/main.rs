@@ -77,6 +77,7 @@ known_issues! { scripted_peers:
 fixed! { stale_invites:
     a_ban_ends_an_invite_though_the_inviter_has_left,
     a_refusal_ends_a_knock_despite_a_failed_invite,
+    a_rejoin_shows_a_running_sync_no_old_ban,
 }
 
 known_issues! { denied_servers:
@@ -86,9 +87,8 @@ known_issues! { denied_servers:
         => "has Carol as invite and Dan as None",
 }
 
-known_issues! { blank_copies:
-    an_honest_newcomer_blanks_no_message_on_synapse
-        => "Sam was joined throughout",
+fixed! { blank_copies:
+    an_honest_newcomer_blanks_no_message_on_synapse,
 }
 
 fixed! { lost_targets:
@@ -96,8 +96,8 @@ fixed! { lost_targets:
     a_redacted_redaction_is_applied_after_an_outage,
 }
 
-known_issues! { waits:
-    a_withdrawn_invite_holds_up_no_other_room => "a message in an unrelated room",
+fixed! { waits:
+    a_withdrawn_invite_holds_up_no_other_room,
 }
 
 known_issues! { backlogs:
@@ -380,8 +380,6 @@ fixed! { clients:
 known_issues! { catching_up:
     a_bad_item_holds_up_nothing_after_a_bridges_outage
         => "the bridge lacks three good messages",
-    a_rejoin_shows_a_running_sync_no_old_ban
-        => "after the new invite, her sync had the room under",
 }
 
 fixed! { bridges:

@@ -13,6 +13,7 @@ pub(super) mod history;
 pub(super) mod lineage;
 mod page;
 pub(super) mod redaction;
+mod removed_redactors;
 mod side_branches;
 pub(super) mod standing;
 pub(super) mod states;

@@ -39,12 +39,30 @@ impl Engine {
     /// Checks a redaction that [claims power](Self::claims_power_to_redact) against the levels in
     /// force. A message's that was in time under full state stays so, since no client can undo it (ruling 25).
     pub(crate) fn weigh_redaction(&mut self, redaction: &Event, in_force: Levels) -> Result<()> {
+        let is_too_late = self.is_too_late(redaction, in_force)?;
+        self.record_lateness(redaction, is_too_late)
+    }
+
+    /// The same for history, where nothing soft-fails. Those who were there have hidden a state event's
+    /// redaction that [crossed its sender's removal](super::removed_redactors).
+    pub(super) fn weigh_old_redaction(
+        &mut self,
+        redaction: &Event,
+        in_force: Levels,
+    ) -> Result<()> {
+        let is_too_late = self.is_too_late(redaction, in_force)?
+            || !self.join.is_partial()
+                && self.redacts_state_beside_its_senders_removal(redaction)?;
+        self.record_lateness(redaction, is_too_late)
+    }
+
+    fn record_lateness(&mut self, redaction: &Event, is_too_late: bool) -> Result<()> {
         let (room, field) = (self.cache().number, too_late_field(redaction.index));
         let (was, row) =
             (self.cache().store.room_field(room, &field)?, self.row_of(redaction.index)?);
         let target = self.state_redacted_by(redaction)?;
         let stays = was == Some(false) && target.is_none() && self.is_shown_under_full_state(row);
-        let is_too_late = !stays && self.is_too_late(redaction, in_force)?;
+        let is_too_late = !stays && is_too_late;
         if let Some(row) = row.filter(|_| was == Some(!is_too_late)) {
             // A client can neither undo a redaction nor apply one that it was not given.
             self.gap_notices.owe(row.log_index);

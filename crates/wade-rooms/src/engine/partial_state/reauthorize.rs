@@ -323,7 +323,8 @@ impl Engine {
         // The current state that it soft-failed against may have been a wrong one.
         if is_accepted && row.display == Display::Hidden && !row.state.is_partial() {
             let Some(current) = self.state_so_far(reauth)? else { return Ok(()) };
-            let is_allowed = !self.soft_fails_against(&event, current)?;
+            let is_allowed = !self.soft_fails_against(&event, current)?
+                && !self.redacts_state_beside_its_senders_removal(&event)?;
             self.reconcile(&event, Finding::CurrentState { is_allowed })?;
         }
         let counts = is_accepted && !meta.below_join;

@@ -82,11 +82,15 @@ impl Engine {
                 self.reconsider_all_who_were_out()?;
             }
         }
+        if old.is_partial() && !new.is_partial() {
+            self.withdraw_crossed_redactions()?;
+        }
         // A join and the end of a resync replace all the destinations at once, which costs far less.
         if old.is_partial() == new.is_partial() && old.known() != State::EMPTY {
             let changes = old.known().diff(&self.buffer, new.known(), Prefix::MEMBERS)?;
             for change in changes.iter().filter(|_| !new.is_partial()) {
                 self.reconsider_if_out(change.slot, change.old)?;
+                self.withdraw_redactions_crossed_by(change, old.known())?;
             }
             changes.iter().filter_map(|it| it.old).try_for_each(|it| self.keep_if_undone(it))?;
             self.adjust_destinations(changes, new)?;
@@ -140,6 +144,30 @@ impl Engine {
         }
     }
 
+    /// Whether we are out of the room, and the target of `event` has been shown an exit that this cannot follow,
+    /// and after that an invite or a knock which still stands.
+    fn precedes_a_return_from_outside(&mut self, event: &Event) -> Result<bool> {
+        let Some(user) = event.target().filter(|_| self.announced.local_members == 0) else {
+            return Ok(false);
+        };
+        let Some(MembershipRecord {
+            membership: Membership::Invite | Membership::Knock,
+            outside: Some(outside),
+            outside_exit: Some((exit, _)),
+            ..
+        }) = self.cache().store.membership(user, event.room_id())?
+        else {
+            return Ok(false);
+        };
+        let depth = Raw::<()>::from_json(outside.pdu).get_field("depth").ok().flatten();
+        match self.buffer.find(&exit)? {
+            _ if Some(event.depth()) >= depth => Ok(false),
+            Some(exit) => self.is_or_replaces(self.buffer.event(exit)?, event.index),
+            // That exit may never enter the graph, and a ban that crosses the invite wins.
+            None => Ok(event.membership() != Some(Membership::Ban)),
+        }
+    }
+
     fn record_membership(&mut self, change: Change, state: RoomState) -> Result<()> {
         let was_joined = change.old.is_some_and(|old| old.membership == Some(Membership::Join));
         let is_merely_omitted = change.new.is_none() && state.is_partial() && !was_joined;
@@ -161,7 +189,9 @@ impl Engine {
         }
         if change.new.is_some()
             && !was_joined
-            && (self.has_declined_since(&event)? || self.precedes_a_removal_from_outside(&event)?)
+            && (self.has_declined_since(&event)?
+                || self.precedes_a_removal_from_outside(&event)?
+                || self.precedes_a_return_from_outside(&event)?)
         {
             return Ok(());
         }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ruma::{ID_MAX_BYTES, OwnedServerName, ServerName};
 use serde::{Deserialize, Serialize};
 use wade_graph::{
-    AuthEvents, Change, Event, EventHash, EventIndex, Graph, HistoryVisibility, Membership,
+    AuthEvents, Change, Event, EventHash, EventIndex, Graph, HistoryVisibility, Membership, Prefix,
     RoomState, State,
 };
 use wade_store::{
@@ -213,22 +213,67 @@ impl Engine {
         let latecomers =
             others.filter(|it| !was_here(it) && !self.outbox.destinations.contains(it));
         self.add_latecomers(&Vec::from_iter(latecomers))?;
+        let mut gone = self.servers_that_entered_since(at_join)?;
+        gone.extend(then.iter().cloned());
+        gone.retain(|it| {
+            !now.contains(it)
+                && !self.outbox.destinations.contains(it)
+                && *it != self.identity.server_name
+        });
+        self.grant_stays(&Vec::from_iter(&gone))?;
+        for server in &gone {
+            let spans = self.outbox.destinations.close(server, self.outbox.extent.end);
+            self.buffer.batch.set_destinations(self.buffer.cache.number, server, spans);
+        }
         self.replace_destinations(now, was_here);
         Ok(())
     }
 
-    /// Adds `servers` whose joins did not count when they came. Each is also owed what has been queued
-    /// since, as far as it was in the room just before each event.
+    /// The servers that had a join which is not in `state`, before any event that we have queued since our own.
+    fn servers_that_entered_since(
+        &mut self,
+        mut state: State,
+    ) -> Result<BTreeSet<OwnedServerName>> {
+        let mut servers = BTreeSet::new();
+        for at in self.outbox.floor().0..self.outbox.end().0 {
+            let Some(before) = self.state_before_queued(OutboxIndex(at))?.full() else { continue };
+            let before = before.state();
+            let changes = state.diff(&self.buffer, before, Prefix::MEMBERS)?;
+            for new in changes.iter().filter_map(|change| change.new) {
+                if new.membership == Some(Membership::Join) {
+                    servers.insert(self.buffer.event(new.event)?.sender().server_name().to_owned());
+                }
+            }
+            state = before;
+        }
+        Ok(servers)
+    }
+
+    fn state_before_queued(&mut self, at: OutboxIndex) -> Result<RoomState> {
+        // One that is not in the store has expired, or was queued in this very turn.
+        let event = self.cache().outbox(at..OutboxIndex(at.0 + 1))?.pop();
+        let meta = event.map(|event| self.buffer.meta(event)).transpose()?;
+        Ok(meta.and_then(|meta| meta.state_before()).unwrap_or(self.state()))
+    }
+
+    /// Adds `servers` whose joins did not count when they came.
     fn add_latecomers(&mut self, servers: &[&OwnedServerName]) -> Result<()> {
+        self.grant_stays(servers)?;
+        for server in servers {
+            self.entitle(server, Span { start: self.outbox.end(), end: None });
+            self.record_entry(server);
+        }
+        Ok(())
+    }
+
+    /// Each of `servers` is owed what we have queued since our join, as far as it was in the room just before each event.
+    fn grant_stays(&mut self, servers: &[&OwnedServerName]) -> Result<()> {
         if servers.is_empty() {
             return Ok(());
         }
         for at in self.outbox.floor().0..self.outbox.end().0 {
             let (start, end) = (OutboxIndex(at), OutboxIndex(at + 1));
-            // One that is not in the store has expired, or was queued in this very turn.
-            let event = self.cache().outbox(start..end)?.pop();
-            let meta = event.map(|event| self.buffer.meta(event)).transpose()?;
-            let before = meta.and_then(|meta| meta.state_before()).unwrap_or(self.state());
+            let before = self.state_before_queued(start)?;
             for server in servers {
                 // Spans are granted in order, as a peer takes them.
                 let later = self.outbox.destinations.owed(server, start..self.outbox.end());
@@ -236,10 +281,6 @@ impl Engine {
                     self.outbox.destinations.grant(server, Span { start, end: Some(end) });
                 }
             }
-        }
-        for server in servers {
-            self.entitle(server, Span { start: self.outbox.end(), end: None });
-            self.record_entry(server);
         }
         Ok(())
     }

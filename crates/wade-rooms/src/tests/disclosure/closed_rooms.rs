@@ -160,3 +160,31 @@ fn a_server_that_joins_a_private_room_under_partial_state_is_owed_what_we_said_w
         assert_eq!([is_owed, server.serves("later", &id)], [was_in; 2], "{place:?}");
     }
 }
+
+#[test]
+fn a_server_that_joins_and_leaves_within_our_resync_is_owed_what_we_said_during_its_stay() {
+    let mut model = room();
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    model.add(member(FOUNDER, ADA, "invite"));
+    let (mut model, mut server) = joined_partially(model);
+    let mut said = Vec::new();
+    for (sender, membership) in [(FOUNDER, "invite"), (LATE, "join"), (LATE, "leave")] {
+        let change = model.add(member(sender, LATE, membership));
+        server.push(&model, &change);
+        server.fetch_all(&model);
+        said.push(server.send(&mut model, message(ADA, membership)).unwrap());
+    }
+
+    server.resync(&model);
+    server.restart();
+
+    let (view, later) = (server.view(), server_name!("later"));
+    let (status, mut owed) = (view.status(), Vec::new());
+    let mut from = status.outbox_floor;
+    while let Some(stretch) = status.destinations.owed(later, from..status.outbox_end) {
+        from = stretch.end;
+        owed.extend(view.outbox(stretch).unwrap().iter().map(|event| event.id().to_owned()));
+    }
+    assert_eq!(owed, said[1..2]);
+    assert!(super::is_sent(&server, "later", &said[1])[0]);
+}

@@ -3,8 +3,8 @@
 //! A disclosure cannot be withdrawn, and Synapse keeps the first copy that it gets. So while we may yet
 //! know better, a message is neither given whole nor redacted.
 
-use ruma::{ServerName, events::StateEventType};
-use wade_graph::{Entry, Event, HistoryVisibility, Membership, Pdu, Prefix, RoomState, Slot};
+use ruma::{OwnedServerName, ServerName, events::StateEventType};
+use wade_graph::{Body, Entry, Event, HistoryVisibility, Membership, Pdu, Prefix, RoomState, Slot};
 use wade_store::rooms::{OutboxIndex, Verdict};
 
 use super::{
@@ -16,6 +16,8 @@ use crate::{
     engine::{entry_index_field, is_dummy},
     restrictions::{MOST_EXAMINED, Unsettled},
 };
+
+const MOST_READERS: usize = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(in crate::view) enum Share {
@@ -90,6 +92,46 @@ impl View {
             Some(state) => self.allows(&self.status.us, state, self.visibility_at(event, state)?),
             None => Ok(event.state_key().is_some()),
         }
+    }
+
+    /// Whether `server` may read `message`, and our copy is stripped only because we may not (ruling 26).
+    pub fn is_blank_for(&self, server: &ServerName, message: &Event) -> Result<bool> {
+        Ok(message.state_key().is_none()
+            && !is_dummy(message)
+            && self.cache.body(message.index)? != Body::Intact
+            && self.cache.redaction_of(message)?.is_none()
+            && !self.meta(message.index)?.is_rejected()
+            && !self.is_visible_to_us(message)?
+            && self.share(server, message, &self.basis(message)?)? == Share::All)
+    }
+
+    /// A few of the room's servers that may read `message`, other than `asker`. Its own comes first.
+    pub fn other_readers(
+        &self,
+        asker: &ServerName,
+        message: &Event,
+    ) -> Result<Vec<OwnedServerName>> {
+        let Some(state) = self.basis(message)?.before.state() else { return Ok(Vec::new()) };
+        let (visibility, author) =
+            (self.visibility_at(message, state)?, message.sender().server_name());
+        let others = self
+            .status
+            .destinations
+            .servers()
+            .map(|it| -> &ServerName { it })
+            .filter(|&it| it != author);
+        let mut readers = Vec::new();
+        for server in [author].into_iter().chain(others) {
+            if readers.len() == MOST_READERS {
+                break;
+            } else if server != asker
+                && self.is_open_to(server)?
+                && self.allows(server, state, visibility)?
+            {
+                readers.push(server.to_owned());
+            }
+        }
+        Ok(readers)
     }
 
     /// Whether history visibility may have a peer strip `event` for us. We may not know the state before it,

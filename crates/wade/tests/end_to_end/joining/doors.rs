@@ -222,3 +222,17 @@ async fn a_second_join_goes_to_everyone_but_the_resident_that_took_it() {
     assert_eq!(transactions(), before);
     ada.sees(&room, &cat.say(&room, "Hello").await).await;
 }
+
+#[tokio::test]
+async fn a_local_room_that_is_restricted_to_an_unknown_space_forbids_a_join() {
+    let world = World::new();
+    let home = world.wade().await;
+    let (ada, bob) = tokio::join!(home.user("ada"), home.user("bob"));
+    let room = ada.create_public_room().await;
+    let allow =
+        json!([{ "type": "m.room_membership", "room_id": format!("!space:{}", home.name()) }]);
+    let rule = json!({ "join_rule": "restricted", "allow": allow });
+    ada.set_state(&room, "m.room.join_rules", rule).await;
+
+    bob.try_join(&room, home.name()).await.refused(403, "M_FORBIDDEN");
+}

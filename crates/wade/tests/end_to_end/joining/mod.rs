@@ -1,7 +1,9 @@
 //! Wade as the server that joins, and that must then keep up with the room.
 
+mod blank_copies;
 mod boundary_events;
 mod crashes;
+mod disputed_invites;
 mod doors;
 mod false_keys;
 mod fast_join;

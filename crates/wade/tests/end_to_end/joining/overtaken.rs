@@ -271,3 +271,45 @@ async fn a_kick_that_follows_an_unanswered_join_ends_the_invite() {
     let ended = timeout(Duration::from_secs(8), eventually("the invite has ended", is_out)).await;
     ended.expect("the invite outlasts a kick that follows an unanswered join");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a failed invite hides a knock")]
+async fn a_knock_is_still_shown_after_an_invite_that_failed() {
+    let world = World::new();
+    let (hub, (home, gate)) = tokio::join!(world.wade(), world.gated_wade());
+    let ((ada, room), bob) = tokio::join!(knockable_room(&hub), home.user("bob"));
+    assert!(knocks(&bob, &room, hub.name()).await);
+    is_shown_a_knock(&bob, &room).await;
+    gate.lose_answers("/invite/");
+
+    assert_ne!(ada.act(&room, "invite", &bob).await.status, 200);
+
+    has_membership(&ada, &room, &bob, "knock").await;
+    let shown = section(&bob, &room).await;
+    assert_ne!(shown, Some("invite"), "known issue: a failed invite hides a knock");
+    assert_eq!(shown, Some("knock"));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: each join whose answer we reject shows in the room")]
+async fn a_join_whose_answer_we_reject_is_not_signed_anew_when_it_is_repeated() {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    gate.falsify("/send_join/", |answer| {
+        (answer["state"], answer["auth_chain"]) = (json!([]), json!([]))
+    });
+    gate.falsify("/event_auth/", |answer| answer["auth_chain"] = json!([]));
+    gate.falsify("/v1/event/", |answer| answer["pdus"] = json!([]));
+
+    let mut joins = Vec::new();
+    for _ in 0..2 {
+        assert_eq!(bob.try_join(&room, hub.name()).await.status, 502);
+        joins.push(ada.state(&room).await.remove(&("m.room.member".into(), bob.id.clone())));
+    }
+
+    assert!(
+        joins[0] == joins[1],
+        "known issue: each join whose answer we reject shows in the room"
+    );
+}

@@ -1,9 +1,13 @@
 //! Redactions that could leave servers with different content.
 
-use serde_json::json;
+use std::time::Duration;
 
-use super::{converge, public_room};
-use crate::harness::{User, World, escape, eventually};
+use ruma::api::federation::event::get_event;
+use serde_json::json;
+use tokio::time::timeout;
+
+use super::{converge, promote, public_room};
+use crate::harness::{Puppet, Speaks, User, World, escape, eventually};
 
 const ACL: &str = "m.room.server_acl";
 
@@ -61,4 +65,39 @@ async fn our_users_cannot_redact_the_server_acl() {
     assert_eq!(redact(&ada, &room, &acl).await, 403);
     let path = format!("/rooms/{room}/send/m.room.redaction/1");
     assert_eq!(ada.put(&path, json!({ "redacts": acl })).await.status, 403);
+}
+
+/// Cleo's server set the topic, and is cut off from the hub before Ada redacts it. Bob's server gets no
+/// history, as if the redaction lay too far back.
+#[tokio::test]
+#[should_panic(expected = "known issue: a newcomer fetches a redacted topic back")]
+async fn a_newcomer_shows_no_redacted_topic_though_its_own_server_has_missed_the_redaction() {
+    let world = World::new();
+    let ((hub, hubs_gate), (author, authors_gate), (home, homes_gate)) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.gated_wade(), world.gated_wade());
+    let ((ada, room), cleo, bob) =
+        tokio::join!(public_room(&hub), author.user("cleo"), home.user("bob"));
+    promote(&ada, &room, &cleo.id).await;
+    cleo.join(&room, hub.name()).await;
+    converge(&cleo, &ada, &room).await;
+    let topic = cleo.set_topic(&room, "A secret").await;
+    ada.sees(&room, &topic).await;
+    let request = get_event::v1::Request::new(topic.as_str().try_into().unwrap());
+    let whole = Puppet::in_place_of(&world, &hub).ask(author.name(), request).await.ok();
+    authors_gate.invent(&topic[1..], whole);
+    hubs_gate.shut_out(author.name());
+    homes_gate.shut_out(author.name());
+    authors_gate.shut_out(hub.name());
+    authors_gate.forbid(&["/v1/send/", "riverbend"]);
+    hubs_gate.forbid(&["/backfill/", "/get_missing_events/"]);
+    assert_eq!(redact(&ada, &room, &topic).await, 200);
+    for _ in 0..40 {
+        ada.say(&room, "More").await;
+    }
+
+    bob.join(&room, hub.name()).await;
+
+    let is_back = async || bob.content(&room, "m.room.topic").await.body.get("topic").map(drop);
+    let shown = timeout(Duration::from_mins(1), eventually("it is back", is_back)).await;
+    assert!(shown.is_err(), "known issue: a newcomer fetches a redacted topic back");
 }

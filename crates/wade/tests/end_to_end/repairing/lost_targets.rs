@@ -75,3 +75,41 @@ async fn a_peer_is_given_the_target_of_a_redacted_redaction_and_never_its_reason
         assert_eq!((given["redacts"] == secret, &given["content"]), (has_target, &json!({})));
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a stripped redaction that gave a reason is not applied")]
+async fn a_redaction_that_gave_a_reason_is_applied_though_it_comes_stripped() {
+    let world = World::new();
+    let ((hub, gate), away) =
+        tokio::join!(world.gated(crate::harness::Speaks::PlainMatrix), world.wade());
+    let (ada, bob) = tokio::join!(hub.user("ada"), away.user("bob"));
+    let room = &old_room(&ada).await;
+    bob.join(room, hub.name()).await;
+    converge(&bob, &ada, room).await;
+    let secret = ada.say(room, "Secret").await;
+    bob.sees(room, &secret).await;
+    bob.leave(room).await;
+    crate::joining::has_membership(&ada, room, &bob, "leave").await;
+    for (route, field) in
+        [("/backfill/", "pdus"), ("/event/", "pdus"), ("/get_missing_events/", "events")]
+    {
+        gate.falsify(route, move |answer| {
+            for event in answer[field].as_array_mut().into_iter().flatten() {
+                if event.as_object_mut().unwrap().remove("redacts").is_some() {
+                    event["content"] = json!({});
+                }
+            }
+        });
+    }
+    redact(&ada, room, &secret, json!({ "reason": "A slip" })).await;
+
+    bob.join(room, hub.name()).await;
+
+    let is_hidden = async || {
+        bob.get(&format!("/rooms/{room}/messages?dir=b&limit=50")).await.ok();
+        (bob.event(room, &escape(&secret)).await.body["content"] == json!({})).then_some(())
+    };
+    let applied = eventually("the redaction is applied", is_hidden);
+    let applied = tokio::time::timeout(std::time::Duration::from_secs(8), applied).await;
+    applied.expect("known issue: a stripped redaction that gave a reason is not applied");
+}

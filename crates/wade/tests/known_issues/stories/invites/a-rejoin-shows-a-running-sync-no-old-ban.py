@@ -1,10 +1,6 @@
 """Q17, Q47: a sync never goes backwards, and leaving and coming back repeats nothing.
 Ada leaves another server's room. She is invited, banned, unbanned and invited anew, and accepts. Between the new invite and
-her join, her running sync puts the room under `leave` with the old ban. In the control there is no first invite.
-
-Cause (from reading): the rejoin first catches the old participation up, which gives the old ban a row and makes it her membership
-record in place of the newer invite from outside. Bridges now leave it out (`has_ended_outside`), but syncs follow the record.
-"""
+her join, her running sync must not put the room under `leave` with the old ban. In the control there is no first invite."""
 
 import asyncio
 

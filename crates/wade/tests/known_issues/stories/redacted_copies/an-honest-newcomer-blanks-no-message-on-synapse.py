@@ -1,6 +1,6 @@
 """History is for those who were joined. While the link from Alice's Wade to Synapse is down, she speaks, and Bob joins from a second
-Wade and says hello. Synapse asks that server for what it missed, and keeps the stripped copy which Bob's server was rightly given.
-SYNAPSE_NEWCOMER=1: Bob is on a Synapse, which does the same. CONTROL=1: the link is back before Bob joins."""
+Wade and says hello. Synapse asks that server for what it missed, and must not be left with the stripped copy which Bob's server was rightly given.
+SYNAPSE_NEWCOMER=1: Bob is on a Synapse, which does blank it. CONTROL=1: the link is back before Bob joins."""
 
 import asyncio
 import os
@@ -27,7 +27,7 @@ async def story(world):
     await join(bob, room, home)
     await scroll(bob, room)
     hello = await bob.say(room, "Hello")
-    await until(lambda: sam.sees(room, hello), 60)
+    await until(lambda: sam.sees(room, hello), 15)
     mesh.heal()
     last = await alice.say(room, "Later")
     need(await until(lambda: sam.sees(room, last), 60), "the link did not come back")
@@ -39,6 +39,7 @@ async def story(world):
         return any(await content())
 
     expect(await until(is_whole, 30, 2), f"Sam was joined throughout, and has Alice's message as {await content()}")
+    expect(await until(lambda: sam.sees(room, hello), 60), "Sam never got Bob's hello")
 
 
 run(story)

@@ -1,0 +1,34 @@
+//! A third server ends an invite that a plain server has made.
+
+use super::{has_membership, public_room};
+use crate::harness::{Speaks, World, eventually};
+
+#[tokio::test]
+async fn a_ban_ends_an_invite_once_the_inviters_server_answers_though_we_have_restarted() {
+    let world = World::new();
+    let (hub, (away, gate), mut home) =
+        tokio::join!(world.wade(), world.gated(Speaks::PlainMatrix), world.wade());
+    let ((ada, room), bob, cleo) =
+        tokio::join!(public_room(&hub), away.user("bob"), home.user("cleo"));
+    let other = ada.create_public_room().await;
+    cleo.join(&other, hub.name()).await;
+    super::promote(&ada, &room, &bob.id).await;
+    bob.join(&room, hub.name()).await;
+    super::converge(&ada, &bob, &room).await;
+    bob.act(&room, "invite", &cleo).await.ok();
+    // Once it is out, Bob's server passes no ban on.
+    bob.leave(&room).await;
+    has_membership(&ada, &room, &cleo, "invite").await;
+    has_membership(&ada, &room, &bob, "leave").await;
+    gate.hold("cleo");
+
+    ada.act(&room, "ban", &cleo).await.ok();
+    gate.is_asked("cleo").await;
+    cleo.sees(&other, &ada.say(&other, "Sorry").await).await;
+    let is_invited = async || cleo.sync(None).await["rooms"]["invite"].get(&room).is_some();
+    assert!(is_invited().await);
+    home.crash_and_restart().await;
+    gate.release();
+
+    eventually("the invite has ended", async || (!is_invited().await).then_some(())).await;
+}
