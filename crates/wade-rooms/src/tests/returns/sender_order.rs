@@ -292,3 +292,23 @@ fn after_a_restore_a_message_follows_its_senders_last_though_that_is_shallower_t
     assert!(follows_her_lost_message_beside(0));
     assert!(follows_her_lost_message_beside(10));
 }
+
+#[test]
+#[should_panic(expected = "known issue: a message does not descend from its sender's last")]
+fn a_message_follows_its_senders_last_though_that_lies_behind_another_join_rule() {
+    let (mut server, mut model, heard) = under_full_state();
+    let start = model.order.len();
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    follow(&mut server, &model, start);
+    let first = says(&mut server, &mut model, ADA);
+    let mut heard = is_kicked(&mut server, &mut model, &heard);
+    for _ in 0..5 {
+        heard = [model.add_after(message(FOUNDER, "Meanwhile"), &heard, &[])];
+    }
+    returns(&mut server, &mut model, &heard);
+
+    let second = says(&mut server, &mut model, ADA);
+
+    let follows = descends(&model, &second, &first);
+    assert!(follows, "known issue: a message does not descend from its sender's last");
+}

@@ -6,8 +6,8 @@ use crate::harness::{Speaks, World, eventually};
 #[tokio::test]
 async fn a_ban_ends_an_invite_once_the_inviters_server_answers_though_we_have_restarted() {
     let world = World::new();
-    let (hub, (away, gate), mut home) =
-        tokio::join!(world.wade(), world.gated(Speaks::PlainMatrix), world.wade());
+    let plain = || world.gated(Speaks::PlainMatrix);
+    let ((hub, _hubs_gate), (away, gate), mut home) = tokio::join!(plain(), plain(), world.wade());
     let ((ada, room), bob, cleo) =
         tokio::join!(public_room(&hub), away.user("bob"), home.user("cleo"));
     let other = ada.create_public_room().await;
