@@ -14,6 +14,7 @@ pub(super) mod lineage;
 mod overflow;
 mod page;
 pub(super) mod redaction;
+mod removed_redactors;
 mod side_branches;
 pub(super) mod standing;
 pub(super) mod states;
