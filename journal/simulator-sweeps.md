@@ -326,3 +326,20 @@ Earlier sweeps found these, which did not recur, and which may or may not have b
 - The founder died with an event on which every other join rested, and those users stayed joined on branches that never met (20501800 with `deaths`).
 - Most witnesses denied the state at a boundary event, and the one that knew it was asked only after ten minutes (21500704).
 - A server that had lost its disk was not brought back, and a dead server's rejected event reached only one member. Neither is traced.
+
+## The failures from 55000000
+
+Each plot was played with four schedules at `cb561e70`.
+
+| seed | failed | cause | outcome |
+|---|---|---|---|
+| 55001218 | 4 | [No leave could be signed while catching up](bugs/a-server-that-was-catching-up-could-not-give-up-its-join.md). | Mended. All four now fail a later check: a message behind a lost parent does not reach a server whose join it is not seen to follow. |
+| 55001060 | 4 | [A newcomer's only copies](bugs/a-newcomers-only-copies-were-given-to-nobody.md). | Mended. |
+| 55000971 | 3 | [A liar confirmed its own lie](bugs/a-liar-was-asked-to-confirm-its-own-lie.md). | Mended. |
+| 55000056 | 3 | [We rejected our own join](bugs/a-lie-had-us-reject-our-own-join.md). | Mended. One schedule then failed otherwise: after an old disk a resumed join was given up as overtaken, probably because its template cited our own lost join, which looks like a kick. The user is still invited at home, so no leave is sent either. That is open. |
+| 55001273 | 3 | The same. | The join is accepted. But the only honest witness loses its disk unheard, and other lies stand. |
+| 55000663 | 2 | The only honest witness died unheard, and the resident left out a leave. | A limit of the design. |
+| 55000947 | 2 | A false state decided who reads. | A known issue. |
+| 55001125 | 2 | A user was kicked, and then their kicker. With a head on old parents the first kick lost, so the user was in again and read shared history. | The server seems right. The audit resolves the message with one other event, and this takes two. It is unchanged. |
+| 55000076 | 1 | States differ behind an invented parent. | A known issue, not traced further. |
+| 55000305, 55000632 | 0 | | Not reproduced. |

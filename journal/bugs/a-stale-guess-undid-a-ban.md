@@ -14,6 +14,6 @@ Of ten schedules, seed 55001101 failed in nine before and in none after, and 550
 Of 200 new seeds of `invented-parents,join-rules,quarrel`, from 55100000, one ends with different states, as it did before: 55100057.
 
 **The cost.** After a true fork whose parent is lost, a server that counts the message differs from us until it builds on it.
-So `a_true_fork_behind_a_gap_undoes_the_ban_though_nobody_builds_on_it` and `a_word_that_adds_nothing_has_the_outcome_of_a_true_fork_though_nobody_builds_on_it` are expected to fail.
+[Part of that is mended](a-true-fork-was-set-aside.md).
 
-**What is left.** The member need only follow its message with another: `a_stale_state_undoes_no_ban_though_its_teller_builds_on_it` is expected to fail. A plain witness passes a guess on as its word.
+**What is left.** The member need only follow its message with another: `a_stale_state_undoes_no_ban_though_its_teller_builds_on_it` is expected to fail. A Synapse witness passes a guess on as its word.

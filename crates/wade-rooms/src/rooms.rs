@@ -241,16 +241,9 @@ impl Rooms {
 
     /// Records a member event about one of our users that does not come through the room's
     /// graph: an invite, a knock, or the end of either. It cannot end a join.
-    pub async fn record_outside(
-        &self,
-        pdu: &Pdu,
-        stripped_state: Vec<Raw<AnyStrippedStateEvent>>,
-    ) -> Result<()> {
-        self.record_outside_if(|_| true, pdu, stripped_state, Vec::new()).await.map(drop)
-    }
-
-    /// The same if it `may_replace` what is recorded by now, which is returned. A knock can be taken
-    /// back through `via`.
+    ///
+    /// It does so only if that `may_replace` what is recorded by now, which is returned. A knock can be
+    /// taken back through `via`.
     pub async fn record_outside_if(
         &self,
         may_replace: impl FnOnce(Option<&MembershipRecord>) -> bool,

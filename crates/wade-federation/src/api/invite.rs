@@ -9,11 +9,11 @@ use ruma::{
 use serde_json::value::RawValue;
 use wade_account_data::check_takes_invites;
 use wade_appservices::Appservices;
-use wade_graph::{Membership, RoomVersion};
+use wade_graph::{Membership, Pdu, RoomVersion};
 use wade_http::MatrixError;
 use wade_keys::{Route, WayIn};
 use wade_limits::{Address, Payer, strangers};
-use wade_rooms::Outside;
+use wade_rooms::{MembershipRecord, Outside};
 use wade_store::Store;
 
 use super::{
@@ -76,9 +76,24 @@ pub(crate) async fn invite(
     // An outsider's invite replaces nothing that the room has. If it is true, the room will get it,
     // unless we are out by then. So it is kept beside a join.
     if !is_outsiders || matches!(present, None | Some(Membership::Leave | Membership::Join)) {
-        rooms.record_outside(&event, preview).await.map_err(Denial::from)?;
+        let is_news = |present: Option<&_>| !present.is_some_and(|it| loses_to(&event, it));
+        rooms
+            .record_outside_if(is_news, &event, preview, Vec::new())
+            .await
+            .map_err(Denial::from)?;
     }
     Ok(invite::Response::new(handshake_event::json(&event).to_owned()))
+}
+
+/// Whether the user has since left by themselves, by an event that `invite` has crossed. Resolution
+/// takes the later of the two, and no server would tell us so.
+fn loses_to(invite: &Pdu, present: &MembershipRecord) -> bool {
+    let left = present.outside.as_ref().filter(|_| present.membership == Membership::Leave);
+    let Some(Outside { pdu, declined_at: Some(declined_at), .. }) = left else { return false };
+    let depth = Raw::<()>::from_json(pdu.clone()).get_field::<u64>("depth").ok().flatten();
+    invite.auth_events().iter().all(|cited| Some(cited) != present.event_id.as_ref())
+        && invite.origin_server_ts() < *declined_at
+        && Some(invite.depth()) <= depth
 }
 
 /// Refuses an invite for nobody, and one of `size` bytes for a user who has too many unanswered.

@@ -158,6 +158,9 @@ async fn state_for(
 ) -> Result<(StateAccess, FullState)> {
     let read = |view: &View, server: &_, id: &_| {
         let (access, event) = access_at(view, server, id)?;
+        if view.is_set_aside_on_a_guess(event)? {
+            return Err(unknown_state().into());
+        }
         Ok((access, state_before(view, event)?))
     };
     read_event(rooms, room, origin, event, read).await
@@ -178,7 +181,11 @@ pub(super) fn state_before(view: &View, event: EventIndex) -> Result<FullState> 
         return Err(Error::PartialState.into());
     }
     let state = view.meta(event)?.state_before().and_then(|state| state.full());
-    Ok(state.ok_or_else(|| MatrixError::not_found("The state at that event is not known here"))?)
+    Ok(state.ok_or_else(unknown_state)?)
+}
+
+fn unknown_state() -> MatrixError {
+    MatrixError::not_found("The state at that event is not known here")
 }
 
 /// In ascending order, which is the fastest to read and puts auth events first.

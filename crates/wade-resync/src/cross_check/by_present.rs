@@ -3,8 +3,11 @@
 //! It cannot tell that state, but it can tell the one at our head. Whatever old event it has there and we
 //! lack was left out of one of our supplied states. That counts as its word on the state at our join, with
 //! the same trust as if it had listed that, so a liar gains nothing by this way.
+//!
+//! A state that others have confirmed may be false too, if they were deceived. So a later server whose digest
+//! differs from ours is heard as well, but only as a stranger, since it may be the one that was deceived.
 
-use wade_graph::{EventIndex, Graph};
+use wade_graph::{EventIndex, Graph, Trust};
 use wade_rooms::View;
 
 use super::comparison::FIRST_BYTE;
@@ -13,8 +16,13 @@ use crate::{
     peer_client::PeerClient,
 };
 
-/// Corrects the states that were `supplied` before these events by the present state of `source`.
-pub(super) async fn hear(source: &PeerClient, supplied: &[EventIndex]) -> Result<()> {
+/// Corrects the states that were `supplied` before these events by the present state of `source`,
+/// which is trusted `at_most` so far.
+pub(super) async fn hear(
+    source: &PeerClient,
+    supplied: &[EventIndex],
+    at_most: Trust,
+) -> Result<()> {
     let (room, witness) = (&source.room, &source.server);
     let head = |view: &View| view.status().heads.last().map(|&it| view.event(it)).transpose();
     let Some(head) = room.read(head).await? else { return Ok(()) };
@@ -29,7 +37,13 @@ pub(super) async fn hear(source: &PeerClient, supplied: &[EventIndex]) -> Result
         if !source.may_tell_state(event.id()).await? {
             continue;
         }
-        let (comparison, _) = source.compare_state(&event, word.into(), FIRST_BYTE).await?;
+        let comparison = match at_most {
+            Trust::Vouched => source.compare_state(&event, word.into(), FIRST_BYTE).await?.0,
+            Trust::Stranger => room
+                .compare(event.index, word.into(), witness.clone(), Trust::Stranger)
+                .await?
+                .map_err(|why| Failure::bad_answer(witness, why))?,
+        };
         if let corrected @ 1.. = comparison.corrected {
             let (room, event) = (room.id(), event.id());
             tracing::warn!(%room, %witness, %event, corrected, "a later server has corrected the state that a peer supplied");

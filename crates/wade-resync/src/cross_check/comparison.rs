@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// Enough to download a whole state. A server that dawdles must not keep the others waiting longer.
-const TIMEOUT: Duration = Duration::from_mins(15);
+pub(super) const TIMEOUT: Duration = Duration::from_mins(15);
 /// Synapse builds each answer whole before it sends any of it.
 pub(super) const FIRST_BYTE: Duration = Duration::from_secs(90);
 

@@ -17,7 +17,7 @@ use tokio::{
     sync::{Notify, mpsc, watch},
     time,
 };
-use wade_graph::EventIndex;
+use wade_graph::{EventIndex, Trust};
 use wade_keys::Witnesses;
 use wade_protocol::Extension;
 use wade_rooms::{Forgeries, MAX_MODERATORS, Result, Room, Unchecked, View};
@@ -27,7 +27,7 @@ use super::{
     MAX_DISPUTES,
     by_arbiter::Arbitration,
     by_history, by_present,
-    comparison::{Findings, Hearing, has_small_state},
+    comparison::{Findings, Hearing, TIMEOUT, has_small_state},
     machine::{Candidate, Effect, Machine, PLAIN_PEERS_WAIT, Role},
     roll_call::RollCall,
 };
@@ -274,6 +274,9 @@ impl Driver {
             }
             Effect::Settle(peer) => {
                 let findings = self.hearing(&peer).about_all().await;
+                if findings.has_denied && findings.corrected == 0 {
+                    self.hear_later_server(&peer.server).await?;
+                }
                 self.machine.settled(Instant::now(), &peer, findings.corrected);
                 self.arbitration.dispute();
                 if findings.is_unresolved {
@@ -319,7 +322,7 @@ impl Driver {
                 continue;
             }
             let source = self.peer_clients.source(&self.room, server.clone());
-            match by_present::hear(&source, &events).await {
+            match by_present::hear(&source, &events, Trust::Vouched).await {
                 Ok(()) => {
                     self.later_servers.insert(server.clone(), events);
                     break;
@@ -328,6 +331,23 @@ impl Driver {
                     tracing::debug!(room = %self.room.id(), "no present state: {failure}")
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// For a `server` that differs from us, and cannot tell some supplied state.
+    async fn hear_later_server(&self, server: &OwnedServerName) -> Result<()> {
+        let at_join = |view: &View| {
+            let supplied = view.events_with_supplied_state()?;
+            view.behind_state_at_join(&Vec::from_iter(supplied.iter().map(|it| it.index)))
+        };
+        let events = self.room.read(at_join).await?;
+        let source = self.peer_clients.source(&self.room, server.clone());
+        let hearing = time::timeout(TIMEOUT, by_present::hear(&source, &events, Trust::Stranger));
+        if !events.is_empty()
+            && let Ok(Err(failure)) = hearing.await
+        {
+            tracing::debug!(room = %self.room.id(), "no present state: {failure}");
         }
         Ok(())
     }

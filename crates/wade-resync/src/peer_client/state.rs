@@ -176,6 +176,11 @@ impl PeerClient {
             let present = self.room.until(|status| status.is_steady).await.state.full();
             OptionFuture::from(present.map(|it| self.trust(index, it))).await.transpose()
         };
+        // The state's source may have left out an event that we took without proof, and whose key can be had by now.
+        let named = state.clone();
+        if self.room.read(move |view| view.names_unlisted(&named)).await? {
+            self.check_forgeries_again().await?;
+        }
         if self.may_have_made_up(event, state.clone()).await? {
             return compare(Trust::Stranger).await;
         }

@@ -237,6 +237,10 @@ impl Room {
                     Err(lacking) => return Ok(Err(lacking)),
                 };
             let (differing, corrected) = (differing + undone, edits.len() + undone);
+            if differing == 0 && self.status.borrow().guesses.at.contains(&supplied_at) {
+                let teller = teller.clone();
+                self.writer.call(move |it| it.note_shared_state(supplied_at, &teller)).await?;
+            }
             let (new, teller) = (self.write_state(ours, edits).await?, teller.clone());
             let correct = move |engine: &mut Engine| {
                 let is_done = engine.replace_supplied_state(supplied_at, ours, new)?;

@@ -450,3 +450,24 @@ fn a_moderators_word_on_the_past_changes_only_what_it_could_change_openly() {
         assert_eq!(scene.state(), truth);
     }
 }
+
+#[test]
+fn a_resident_that_omits_the_invite_which_its_template_cited_does_not_have_us_reject_our_join() {
+    for version in VERSIONS {
+        let mut model = Model::new(version, 1);
+        model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+        let invite = model.add(member(FOUNDER, ADA, "invite"));
+        let parent = model.add(message(FOUNDER, "Hello"));
+        let join = model.add(member(ADA, ADA, "join"));
+        let store = Store::new(Sqlite::in_memory().unwrap()).unwrap();
+        let mut server = Server::new(&store, "home", &model);
+        server.join(&model, &join);
+        server.fetch_all(&model);
+        let mut lie = model[&parent].before.clone();
+        lie.retain(|_, id| *id != invite);
+
+        assert!(server.is_told_state(&model, &parent, &lie, "hub"));
+
+        server.assert_agrees(&model);
+    }
+}

@@ -460,3 +460,12 @@ fn a_message_on_old_parents_that_we_alone_have_is_passed_on_once_its_state_is_kn
     server.supply_state(&model, &fetched);
     assert!(server.tips_for("hub").contains(&fetched) && server.serves("hub", &fetched));
 }
+
+#[test]
+fn the_source_of_an_unchecked_state_is_the_last_to_be_asked_about_a_message_that_this_forbids() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync_on_one_peers_word(&model);
+
+    assert_eq!(server.view().tellers_of_verdicts().unwrap(), ["rogue", "hub"]);
+}

@@ -284,3 +284,25 @@ fn a_message_under_a_lost_join_is_not_shown_if_its_sender_is_out_by_then() {
         assert!(!server.shown(Display::Quiet).contains(&hello));
     }
 }
+
+#[test]
+fn a_late_message_whose_parent_is_lost_is_passed_on_by_the_state_at_an_auth_event() {
+    let mut model = room();
+    model.add(member("@bo:far", "@bo:far", "join"));
+    model.add(message(FOUNDER, "Welcome"));
+    model.add(model.levels(FOUNDER, json!({MALLORY: 40})));
+    let late = unheard(&mut model, 2);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    server.push(&model, &late[1]);
+
+    for _ in 0..3 {
+        server.engine.set_aside(&late[1]).unwrap();
+        server.run();
+        for id in server.engine.status().boundary_events.keys().filter(|id| !late.contains(id)) {
+            server.supply_state(&model, id);
+        }
+    }
+
+    assert!(server.serves("far", &late[1]));
+}

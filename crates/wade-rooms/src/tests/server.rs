@@ -193,6 +193,10 @@ impl Server {
             let (view, theirs) = (self.view(), StateIds::Whole(hashes));
             let ours = view.meta(supplied_at.index).unwrap().supplied_state.unwrap();
             let found = view.reconcile(supplied_at.index, ours, &theirs, trust).unwrap().unwrap();
+            if found.differing == 0 {
+                let teller = ruma::server_name!("further");
+                self.engine.note_shared_state(supplied_at.index, teller).unwrap();
+            }
             let new = self.engine.edit_state(found.ours, found.edits).unwrap();
             assert!(
                 self.engine.replace_supplied_state(supplied_at.index, found.ours, new).unwrap()

@@ -252,6 +252,18 @@ fn a_word_that_adds_nothing_has_the_outcome_of_a_true_fork_though_nobody_builds_
 }
 
 #[test]
+fn a_word_that_adds_nothing_has_the_outcome_of_a_true_fork_once_a_further_server_shares_it() {
+    for version in RECENT_VERSIONS {
+        let mut scene = Scene::new(version);
+
+        hears_of_a_branch_that_has_lost(&mut scene, message(MALLORY, "Withheld"));
+        scene.hears_a_stranger();
+
+        assert!(scene.state() == scene.model.current(), "{version:?}");
+    }
+}
+
+#[test]
 fn a_true_fork_behind_a_gap_undoes_the_ban_as_it_does_everywhere() {
     for version in RECENT_VERSIONS {
         let mut scene = Scene::with_a_stale_state(version, Fork::True);
@@ -264,17 +276,13 @@ fn a_true_fork_behind_a_gap_undoes_the_ban_as_it_does_everywhere() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a true fork behind a lost parent is set aside")]
 fn a_true_fork_behind_a_gap_undoes_the_ban_though_nobody_builds_on_it() {
     for version in RECENT_VERSIONS {
         let mut scene = Scene::with_a_stale_state(version, Fork::True);
 
         scene.hears_a_stranger();
 
-        assert!(
-            scene.state() == scene.model.current(),
-            "known issue: a true fork behind a lost parent is set aside: {version:?}"
-        );
+        assert!(scene.state() == scene.model.current(), "{version:?}");
     }
 }
 
@@ -310,6 +318,32 @@ fn a_stale_state_undoes_no_ban_though_nobody_contradicts_it() {
         scene.server.send(&mut scene.model, message(ADA, "Hello")).unwrap();
 
         assert!(scene.state() == banned, "{version:?}");
+    }
+}
+
+#[test]
+fn a_stale_state_counts_only_once_a_server_has_it_that_is_neither_its_source_nor_the_author() {
+    for (teller, counts) in [("rogue", false), ("shady", false), ("near", true)] {
+        let mut scene = Scene::new(RoomVersion::V11);
+        let (fork, stale) = (scene.model.heads(), scene.state());
+        let ban = [scene.hears(member(BO, SPAMMER, "ban"))];
+        let bait = scene.bait(&fork, 100, 10_000);
+        let Scene { server, model } = &mut scene;
+        server.push(model, &bait);
+        assert!(server.is_told_state(model, &bait, &stale, "shady"));
+        let demotion = model.add_after(model.levels(FOUNDER, json!({})), &ban, &[]);
+        server.push(model, &demotion);
+
+        let bait = server.view().find(&bait).unwrap().unwrap().index;
+        server.engine.note_shared_state(bait, teller.try_into().unwrap()).unwrap();
+        server.run();
+        server.restart();
+        server.engine.reauthorize_from(crate::LogIndex::start_of(1));
+        server.run();
+
+        assert_eq!(server.view().is_set_aside_on_a_guess(bait).unwrap(), !counts, "{teller}");
+        assert_eq!(scene.state() == scene.model.current(), counts, "{teller}");
+        assert_eq!(scene.state().values().any(|id| *id == ban[0]), !counts, "{teller}");
     }
 }
 

@@ -101,7 +101,8 @@ impl View {
         self.tellers_of_verdicts()
     }
 
-    /// Who may overrule an estimate. A banned user's own server would like to.
+    /// Who may overrule an estimate. A banned user's own server would like to. The sources of
+    /// unchecked states come last, since the estimate is their word already.
     pub fn tellers_of_verdicts(&self) -> Result<Vec<OwnedServerName>> {
         let mut witnesses = Vec::new();
         for server in
@@ -111,6 +112,7 @@ impl View {
                 witnesses.push(server);
             }
         }
+        witnesses.sort_by_key(|it| self.status.unchecked.values().any(|source| source == it));
         Ok(witnesses)
     }
 

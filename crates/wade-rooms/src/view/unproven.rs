@@ -6,7 +6,7 @@ use ruma::{OwnedEventId, events::StateEventType};
 use wade_graph::{Event, EventIndex, Graph, Slot, State};
 use wade_store::rooms::LogIndex;
 
-use crate::{Lacking, Result, View};
+use crate::{Lacking, Result, StateIds, View};
 
 /// How many events of an answer are searched for a server's signature, the oldest first.
 const MAX_SEARCHED: usize = 1024;
@@ -25,6 +25,12 @@ impl View {
             }
         }
         Ok((!lacking.is_empty()).then_some(Lacking::Few(lacking)))
+    }
+
+    /// Whether a peer has named an unlisted event in `state`.
+    pub fn names_unlisted(&self, state: &StateIds) -> Result<bool> {
+        let unlisted = self.hashes(self.status.unproven.unlisted().iter().copied())?;
+        Ok(unlisted.iter().any(|hash| state.named().contains(hash)))
     }
 
     /// The event with which the present participation began.

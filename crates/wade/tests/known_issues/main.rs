@@ -335,6 +335,7 @@ fixed! { invites:
     an_invite_comes_back_if_the_ban_that_crossed_it_is_lifted,
     a_ban_ends_the_invite_that_it_crosses,
     a_declined_invite_does_not_come_back,
+    an_invite_that_crosses_a_withdrawn_knock_is_usable_or_gone,
     an_invite_comes_back_if_its_kick_loses,
     a_ban_ends_two_invites_that_crossed,
     a_rejection_outlasts_a_member_that_has_yet_to_hear_of_the_invite,

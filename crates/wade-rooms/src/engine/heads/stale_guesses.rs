@@ -4,8 +4,12 @@
 //! As a head it would still resolve that state into the present one, which can undo a ban, and only on the servers
 //! that were told just that state. So it is [set aside](super::non_members) until its parents come, a witness
 //! tells its state, or an event that counts descends from it.
+//!
+//! A true fork whose parent is lost looks the same. So the message also counts once a further server is seen to
+//! count it, since that server's next event would descend from it anyway.
 
-use wade_graph::{Event, Prefix, RoomState, State, cites};
+use ruma::ServerName;
+use wade_graph::{Event, EventIndex, Graph, Prefix, RoomState, State, cites};
 
 use super::room_heads::Author;
 use crate::{
@@ -14,14 +18,36 @@ use crate::{
 };
 
 impl Engine {
-    /// Whether `event` is another server's message that lacks a parent, and whose state is a guess.
+    /// Whether `event` is another server's message that lacks a parent, and whose state is a guess that
+    /// no further server shares.
     pub(crate) fn is_guessed_message(&mut self, event: &Event) -> Result<bool> {
         let meta = self.buffer.meta(event.index)?;
         Ok(meta.supplied_state.is_some()
             && meta.grounds.told.is_none()
             && event.state_key().is_none()
             && self.author(event) == Author::Theirs
+            && !self.supplied.shared_guesses.has(&self.buffer.cache, event.index)?
             && self.parents(AuthMode::Full, event)?.is_none())
+    }
+
+    /// `teller` has the same state before `event` as was supplied to us. The event's author and the
+    /// state's source prove nothing by that.
+    pub(crate) fn note_shared_state(
+        &mut self,
+        event: EventIndex,
+        teller: &ServerName,
+    ) -> Result<()> {
+        let event = self.buffer.event(event)?;
+        if event.sender().server_name() != teller
+            && self.supplied.unchecked().get(&event.index).is_some_and(|source| source != teller)
+            && self.is_guessed_message(&event)?
+        {
+            self.supplied.shared_guesses.add(&self.buffer.cache, event.index)?;
+            if self.buffer.is_from_outside(event.index)? {
+                self.reauthorize_from_supplied(event.index)?;
+            }
+        }
+        Ok(())
     }
 
     /// Whether `guess` differs from the `current` state, and only by what we have had before.

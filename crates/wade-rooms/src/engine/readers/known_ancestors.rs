@@ -4,7 +4,7 @@
 //! join, both at that ancestor and now (ruling 16, who reads follows from a state). So it is if the
 //! state is merely slow: then we hold every ancestor, and would see a ban among them.
 
-use wade_graph::{Entry, Event, EventIndex};
+use wade_graph::{Entry, Event, EventIndex, Graph};
 use wade_store::rooms::{EventMeta, PartialGround};
 
 use crate::{
@@ -40,8 +40,10 @@ impl Engine {
                 meta.grounds.known_ancestor.filter(|_| meta.state_after_for_reading().is_none());
             let index = behind.unwrap_or(index);
             let meta = self.buffer.meta(index)?;
-            latest =
-                latest.max(Some((meta.state_after_for_reading().is_some(), meta.log_index, index)));
+            // Events without a row are numbered as they happened to be fetched.
+            let rowless = meta.log_index.is_none().then(|| self.buffer.event(index)).transpose()?;
+            let place = (meta.log_index, rowless.map(|it| it.depth()));
+            latest = latest.max(Some((meta.state_after_for_reading().is_some(), place, index)));
         }
         Ok(latest.map(|(.., index)| index))
     }

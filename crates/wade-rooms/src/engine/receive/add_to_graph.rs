@@ -143,12 +143,14 @@ impl Engine {
         }
         if is_accepted && !below_join && self.comes_from_outside(event, auth_result)? {
             self.keep_outside(event)?;
+            self.withdraw_if_losing_invite(event, false)?;
         } else if is_accepted && !below_join {
             self.advance_heads(
                 event,
                 Basis { state: auth_result.after, provenance: basis.provenance },
             )?;
             self.update_current(event, auth_result, is_shown)?;
+            self.withdraw_if_losing_invite(event, is_shown)?;
             self.confirm(event)?;
         } else if self.heads.behind().contains(&event.hash()) {
             // It counts for nothing itself, but an accepted event descends from its parents.

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use ruma::{ServerName, events::StateEventType};
-use wade_graph::{Draft, Graph, PartialState, Pdu, RoomState, State, Verified};
+use wade_graph::{Draft, Graph, Membership, PartialState, Pdu, RoomState, State, Verified};
 
 use crate::{
     Arrival, CatchingUp, CaughtUp, Error, NeededAs, Result,
@@ -97,10 +97,18 @@ impl Engine {
         Ok(())
     }
 
-    /// A template for another server's user is not our event, and is made all the same.
+    /// A template for another server's user is not our event, and is made all the same. So is the leave
+    /// that ends a join which the room does not count: no peer lets us catch up from outside.
     pub(crate) fn ensure_may_sign(&self, draft: &Draft) -> Result<()> {
         let is_ours = draft.sender.server_name() == self.identity.server_name;
-        if is_ours && self.catching_up.is_some() { Err(Error::CatchingUp) } else { Ok(()) }
+        let gives_up = self.confirmation.is_refuted()
+            && draft.stated_membership() == Some(Membership::Leave)
+            && draft.state_key.as_deref() == Some(draft.sender.as_str());
+        if is_ours && !gives_up && self.catching_up.is_some() {
+            Err(Error::CatchingUp)
+        } else {
+            Ok(())
+        }
     }
 
     /// A room that has no other server is included, since one may have joined in the lost time.

@@ -94,6 +94,29 @@ impl Engine {
         Ok(())
     }
 
+    /// If `event` is an invite that our user was shown from outside the graph, and that has not entered the
+    /// state, no change of the state would ever end it. `fits` is whether the current state allows it.
+    pub(crate) fn withdraw_if_losing_invite(&mut self, event: &Event, fits: bool) -> Result<()> {
+        let state = self.state();
+        if let Some((user, invite)) = event.target().zip(event.entry())
+            && invite.membership == Some(Membership::Invite)
+            && user.server_name() == self.identity.server_name
+            && self.announced.local_members > 0
+            && !state.is_partial()
+            && !(fits && self.current.is_interim())
+            && let present = state.known().get(&self.buffer, invite.slot)?
+            && present != Some(invite)
+            && let Some(record) = self.cache().store.membership(user, event.room_id())?
+            && record.event_id.as_deref() == Some(event.id())
+        {
+            // It is recorded as the room's first, or it would stay open and take the place of the leave that it cites.
+            for (old, new) in [(None, Some(invite)), (Some(invite), present)] {
+                self.record_membership(Change { slot: invite.slot, old, new }, state)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Whether the target of `event` has been shown a later leave of their own from outside the graph.
     fn has_declined_since(&self, event: &Event) -> Result<bool> {
         let Some(user) = event.target().filter(|_| event.membership() != Some(Membership::Join))

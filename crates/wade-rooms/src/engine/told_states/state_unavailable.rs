@@ -40,6 +40,13 @@ impl Engine {
         if !(is_old && (has_new_leads || self.asks_at_an_ancestor(&boundary_event)?)) {
             self.go_by_known_ancestors(&boundary_event)?;
         }
+        // Before our join that is often an auth event without a state, by which nobody could be given it.
+        if let Some(ancestor) = self.buffer.meta(index)?.grounds.known_ancestor
+            && is_old
+            && boundary_event.state_key().is_none()
+        {
+            self.seek_state_before(ancestor)?;
+        }
         self.ask_at_newest_descendant(id)?;
         if self.pending.get(id).is_some() {
             self.unshelve_children_of(&boundary_event)?;

@@ -9,7 +9,7 @@ use std::{
 };
 
 use ruma::{EventId, OwnedServerName, ServerName, events::StateEventType};
-use wade_graph::{Entry, Event, EventHash, EventIndex, Graph, Slot, State};
+use wade_graph::{Entry, Event, EventHash, EventIndex, Graph, Slot, State, cites};
 use wade_store::{
     Batch,
     rooms::{Display, LogIndex, LogRow, Provisional},
@@ -53,6 +53,8 @@ pub(crate) struct SuppliedStates {
     pub(crate) guesses: Saved<Guesses>,
     /// The changes of state that have a substitute, and for which the list of those had no room.
     pub(in crate::engine) further_substitutes: Flags,
+    /// The messages before which a further server has [the state that we guessed](Engine::note_shared_state).
+    pub(in crate::engine) shared_guesses: Flags,
     /// See [`super::forgone`].
     pub(crate) forgone: Saved<Arc<BTreeSet<EventHash>>>,
     /// The changes of the power levels that only a witness's state can make count.
@@ -80,6 +82,7 @@ impl SuppliedStates {
             forgone: Saved::load(cache, "forgone events")?,
             doubtful_levels: Saved::load(cache, "doubtful levels")?,
             further_substitutes: Flags::named("further stand-ins"),
+            shared_guesses: Flags::named("shared guesses"),
             has_given_up_on_auth: false,
             children: Saved::load(cache, "parents of supplied states")?,
         })
@@ -201,6 +204,7 @@ impl Part for SuppliedStates {
         self.forgone.save(cache, batch);
         self.doubtful_levels.save(cache, batch);
         self.further_substitutes.save(cache, batch);
+        self.shared_guesses.save(cache, batch);
         self.children.save(cache, batch);
     }
 }
@@ -230,7 +234,8 @@ impl Engine {
         if source != self.identity.server_name {
             self.check_create(state)?;
         }
-        let (believed, state) = (state, self.without_unlisted(index, state)?);
+        let completed = self.with_what_our_join_cites(index, state, source)?;
+        let (believed, state) = (state, self.without_unlisted(index, completed)?);
         let told = match told {
             Some(told) if told != believed => Some(self.without_unlisted(index, told)?),
             unedited => unedited.and(Some(state)),
@@ -264,6 +269,35 @@ impl Engine {
         self.join.record_supplied(state);
         self.close_boundary_event(index, id);
         Ok(())
+    }
+
+    /// The resident's template was its word on the state at our join too. So if it has now told that `state`
+    /// without a member event that the join cites, or with an older one, it contradicts itself.
+    fn with_what_our_join_cites(
+        &mut self,
+        event: EventIndex,
+        mut state: State,
+        source: &ServerName,
+    ) -> Result<State> {
+        let id = self.buffer.event(event)?.id().to_owned();
+        let resync = self.join.resync().filter(|it| {
+            it.resident == source && (it.join == id || it.join_parents == [id.clone()])
+        });
+        let join = resync.map(|it| it.join.clone());
+        let Some(join) = join.map(|id| self.buffer.find(&id)).transpose()?.flatten() else {
+            return Ok(state);
+        };
+        for &cited in self.buffer.event(join)?.auth.iter().filter(|&&it| it != event) {
+            let Some(entry) = self.buffer.event(cited)?.entry() else { continue };
+            let is_lacking = match state.get(&self.buffer, entry.slot)? {
+                Some(told) => told != entry && cites(&self.buffer, entry, told)?,
+                None => true,
+            };
+            if is_lacking && entry.membership.is_some() && !self.buffer.meta(cited)?.is_rejected() {
+                state = state.with(&mut self.buffer, entry)?;
+            }
+        }
+        Ok(state)
     }
 
     /// An older database does not say who told a state. Across a gap that is still open it may have been
@@ -454,7 +488,7 @@ impl Engine {
     }
 
     /// Has all that rests on the state before `supplied_at` authorized again.
-    fn reauthorize_from_supplied(&mut self, supplied_at: EventIndex) -> Result<()> {
+    pub(crate) fn reauthorize_from_supplied(&mut self, supplied_at: EventIndex) -> Result<()> {
         let meta = self.buffer.meta(supplied_at)?;
         if meta.under_full_state.is_some() {
             // A parent of the join counts from the join's row, which is before its own.

@@ -4,4 +4,5 @@
 mod bounds;
 mod costs;
 mod leaks;
+mod states;
 mod waits;

@@ -7,7 +7,7 @@ use ruma::server_name;
 use crate::{
     Arrival, Display,
     tests::{
-        latecomers::MALLORY,
+        latecomers::{MALLORY, ada_joins, chatter, room},
         model::{FOUNDER, message, topic},
         returns::under_full_state,
     },
@@ -69,5 +69,33 @@ fn a_moderator_that_serves_ancestors_without_end_holds_up_a_change_of_state_for_
     assert!(
         server.engine.status().boundary_events.contains_key(&change),
         "known issue: endless ancestors hold up changes of state for minutes"
+    );
+}
+
+/// The shallower topic wins in resolution, since the other cites older power levels.
+#[test]
+#[should_panic(expected = "known issue: a branch that looks replaced waits for a walk")]
+fn a_winning_branch_from_before_our_join_counts_without_a_walk_through_the_history() {
+    let mut model = room();
+    let (fork, old_levels) = (model.heads(), model.heads());
+    let levels = [model.add_after(model.levels(FOUNDER, serde_json::json!({})), &fork, &[])];
+    let beside = model.add_after(topic(FOUNDER, "Lathes"), &levels, &[]);
+    model.order.pop();
+    chatter(&mut model);
+    model.add_after(topic(FOUNDER, "Looms"), &model.heads(), &old_levels);
+    (0..3).for_each(|_| chatter(&mut model));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let all = model.oracle.resolve_after(&[model.heads(), vec![beside.clone()]].concat());
+    assert!(all.values().any(|id| *id == beside));
+
+    server.engine.receive_tips(vec![model[&beside].event.clone()], server_name!("hub")).unwrap();
+    server.resync(&model);
+
+    let found = server.view().overlooked_heads().unwrap();
+    assert_eq!(found.heads.len() + found.doubtful.len(), 1);
+    assert!(
+        found.doubtful.is_empty(),
+        "known issue: a branch that looks replaced waits for a walk"
     );
 }

@@ -9,6 +9,7 @@ use wade_store::{
 
 use super::{ADA, BOB, leaves, under_full_state};
 use crate::tests::{
+    latecomers::MALLORY,
     model::{FOUNDER, Model, member},
     server::Server,
 };
@@ -73,16 +74,44 @@ fn a_late_invite_replaces_its_withdrawal_if_we_are_in_the_room() {
     assert_eq!(bobs_record(&server).event_id, Some(invite));
 }
 
+#[test]
+fn an_invite_that_crossed_its_senders_ban_ends_though_it_never_enters_our_state() {
+    for (has_left, server_stays) in [(true, true), (true, false), (false, true), (false, false)] {
+        let (mut server, mut model, _) = under_full_state();
+        if server_stays {
+            let join = model.add(member("@eve:rogue", "@eve:rogue", "join"));
+            server.push(&model, &join);
+        }
+        if has_left {
+            server.send(&mut model, member(BOB, BOB, "join")).unwrap();
+            leaves(&mut server, &mut model, BOB);
+        }
+        let fork = model.heads();
+        let ban = model.add(member(FOUNDER, MALLORY, "ban"));
+        let invite = model.add_after(member(MALLORY, BOB, "invite"), &fork, &[]);
+        server.push(&model, &ban);
+        comes_from_outside(&server, &model, &invite, Membership::Invite);
+
+        server.push(&model, &invite);
+
+        assert_eq!(server.membership(BOB), Membership::Leave, "{has_left}, {server_stays}");
+    }
+}
+
 fn leaves_from_outside(server: &Server, model: &Model, id: &OwnedEventId) {
-    let leave = &model[id].event;
-    let (user, mut batch) = (leave.target().unwrap(), Batch::default());
+    comes_from_outside(server, model, id, Membership::Leave);
+}
+
+fn comes_from_outside(server: &Server, model: &Model, id: &OwnedEventId, membership: Membership) {
+    let event = &model[id].event;
+    let (user, mut batch) = (event.target().unwrap(), Batch::default());
     let outside = Outside {
-        pdu: leave.json().to_owned(),
+        pdu: event.json().to_owned(),
         stripped_state: Vec::new(),
-        declined_at: (leave.sender() == user).then(|| leave.origin_server_ts()),
+        declined_at: (event.sender() == user).then(|| event.origin_server_ts()),
         via: Vec::new(),
     };
-    batch.set_outside_membership(user, leave.room_id(), Membership::Leave, id, outside);
+    batch.set_outside_membership(user, event.room_id(), membership, id, outside);
     server.engine.cache().store.commit_blocking(batch).unwrap();
 }
 

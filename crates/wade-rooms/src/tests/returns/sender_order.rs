@@ -292,3 +292,18 @@ fn after_a_restore_a_message_follows_its_senders_last_though_that_is_shallower_t
     assert!(follows_her_lost_message_beside(0));
     assert!(follows_her_lost_message_beside(10));
 }
+
+#[test]
+fn a_join_that_the_room_does_not_count_can_be_given_up_while_we_are_catching_up() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.engine.begin_catching_up().unwrap();
+    server.resync(&model);
+    assert!(server.send(&mut model, member(ADA, ADA, "leave")).is_err());
+
+    server.engine.refute_join(server.engine.status().unconfirmed.unwrap());
+
+    assert!(server.send(&mut model, message(ADA, "Hello")).is_err());
+    server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+    assert_eq!(server.membership(ADA), wade_graph::Membership::Leave);
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ruma::OwnedEventId;
-use wade_graph::{Event, EventIndex};
+use wade_graph::{Event, EventIndex, Graph};
 
 use crate::{
     Result, View,
@@ -40,6 +40,14 @@ impl View {
             Ok(Next::NoFurther)
         })?;
         Ok(follows_a_head.then_some(merged))
+    }
+
+    /// Whether `event` is a message that is set aside, and the state before it is only a member's word. To tell that state
+    /// would have the asker count an event that we do not.
+    pub fn is_set_aside_on_a_guess(&self, event: EventIndex) -> Result<bool> {
+        Ok(self.status.guesses.at.contains(&event)
+            && self.event(event)?.state_key().is_none()
+            && self.is_set_aside(&*self.event(event)?)?)
     }
 
     pub(super) fn is_set_aside(&self, event: &Event) -> Result<bool> {

@@ -425,6 +425,57 @@ async fn a_server_that_joined_later_shows_what_the_resident_left_out_if_nobody_e
     }
 }
 
+#[tokio::test]
+async fn a_server_that_joined_later_shows_what_two_witnesses_left_out() {
+    let world = World::new();
+    let ((hub, liar), (deceived, echo), later, newcomer, puppet) = tokio::join!(
+        world.gated(Speaks::PlainMatrix),
+        world.gated(Speaks::PlainMatrix),
+        world.wade(),
+        world.wade(),
+        Puppet::new(&world)
+    );
+    let ((ada, room), bob, cleo, dan) = tokio::join!(
+        public_room(&hub),
+        newcomer.user("bob"),
+        later.user("cleo"),
+        deceived.user("dan")
+    );
+    let spammer = "@spammer:example.org";
+    ada.post(&format!("/rooms/{room}/ban"), json!({ "user_id": spammer })).await.ok();
+    let ban = state_ids(&ada, &room, &[("m.room.member", spammer)]).await.remove(0);
+    let pen = Pen::of(&puppet, &hub, &ada, &room).await.at_depth(5000);
+    let deep = pen.message("Much later", &ada.say(&room, "Hello").await);
+    push(&puppet, &hub, &[pdu(&deep)]).await.ok();
+    ada.sees(&room, deep.id().as_str()).await;
+    ada.post(&format!("/rooms/{room}/kick"), json!({ "user_id": puppet.user() })).await.ok();
+    dan.join(&room, hub.name()).await;
+    converge(&dan, &ada, &room).await;
+    let parent = ada.say(&room, "Nothing to see").await;
+    dan.sees(&room, &parent).await;
+    for gate in [&liar, &echo] {
+        let hidden = ban.clone();
+        gate.falsify(&format!("event_id=%24{}", &parent[1..]), move |answer| {
+            if let Some(Value::Array(ids)) = answer.get_mut("pdu_ids") {
+                ids.retain(|id| *id != hidden);
+            }
+        });
+    }
+    bob.join(&room, &format!("{}&via={}", hub.name(), deceived.name())).await;
+    newcomer.logs(CHECKED).await;
+    assert!(!bob.state(&room).await.values().any(|id| *id == ban));
+
+    ada.say(&room, "Welcome").await;
+    cleo.join(&room, hub.name()).await;
+    converge(&cleo, &ada, &room).await;
+
+    eventually("the ban to count", async || {
+        bob.sees(&room, &cleo.say(&room, "Anybody here?").await).await;
+        bob.state(&room).await.values().any(|id| *id == ban).then_some(())
+    })
+    .await;
+}
+
 /// The hub is the liar here too, and Bob joins through Cleo's server.
 #[tokio::test]
 async fn a_join_that_a_witness_denied_while_its_key_was_away_counts_once_the_key_is_back() {
