@@ -312,3 +312,18 @@ fn a_message_follows_its_senders_last_though_that_lies_behind_another_join_rule(
     let follows = descends(&model, &second, &first);
     assert!(follows, "known issue: a message does not descend from its sender's last");
 }
+
+#[test]
+fn a_join_that_the_room_does_not_count_can_be_given_up_while_we_are_catching_up() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.engine.begin_catching_up().unwrap();
+    server.resync(&model);
+    assert!(server.send(&mut model, member(ADA, ADA, "leave")).is_err());
+
+    server.engine.refute_join(server.engine.status().unconfirmed.unwrap());
+
+    assert!(server.send(&mut model, message(ADA, "Hello")).is_err());
+    server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+    assert_eq!(server.membership(ADA), wade_graph::Membership::Leave);
+}
