@@ -166,6 +166,8 @@ fn is_sent_by_hand(event: &Event) -> bool {
         | "m.sticker"
         | "m.reaction"
         | "m.call.invite"
+        | "m.call.answer"
+        | "m.call.reject"
         | "m.poll.start"
         | "m.poll.response"
         | "m.poll.end"

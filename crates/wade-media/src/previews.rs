@@ -132,7 +132,8 @@ impl Previews {
                     task::spawn_blocking(move || Page::read(&fetched.body.bytes, charset));
                 let Page { properties, image, base } =
                     reading.await.map_err(MatrixError::internal)?;
-                let base = base.and_then(|it| fetched.url.join(&it).ok()).unwrap_or(fetched.url);
+                let base = base.and_then(|it| web_url(Some(&fetched.url), &it).ok());
+                let base = base.unwrap_or(fetched.url);
                 let image = match image.and_then(|link| web_url(Some(&base), &link).ok()) {
                     Some(url) => fetch(&self.0.web, url).await,
                     None => None,

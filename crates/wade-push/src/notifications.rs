@@ -239,7 +239,8 @@ impl Recipient<'_> {
     }
 
     /// Like [`Self::unread`], for the events up to `earlier` that did not notify there, and do at
-    /// `mark` because the members can now be counted.
+    /// `mark` because the members can now be counted. Those from before the present preferences are
+    /// left out: they may have been pushed already, or been muted.
     pub(crate) fn unread_by_size(
         &mut self,
         view: &View,
@@ -254,7 +255,10 @@ impl Recipient<'_> {
         let (room, mut found) = (&self.user.rooms[view.id()], Vec::new());
         let at =
             |mark, row| room.list_row(self.timelines, self.user.preferences(), view, row, mark);
-        let rows = LogIndex::start_of(earlier.log_end.participation())..earlier.log_end;
+        let set_at = view.store().push_settings_set_at(&self.user.preferences().user_id)?;
+        let start = view.mark(set_at)?.map(|it| it.log_end).unwrap_or_default();
+        let end = earlier.log_end;
+        let rows = start.max(LogIndex::start_of(end.participation())).min(end)..end;
         for row in room.unread.newest(rows, limit, |row| Ok(at(earlier, row)?.is_empty()))? {
             found.extend(at(mark, row)?);
         }

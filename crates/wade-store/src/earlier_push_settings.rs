@@ -19,6 +19,13 @@ pub struct EarlierPushSettings {
 }
 
 impl Store {
+    /// When the user last changed their push rules, or whom they ignore.
+    pub fn push_settings_set_at(&self, user: &UserId) -> Result<StreamPosition> {
+        let sql = "SELECT position FROM account_data WHERE user_id = ?1 AND room_id = ''
+                   AND type IN ('m.push_rules', 'm.ignored_user_list') ORDER BY position DESC LIMIT 1";
+        Ok(self.value(sql, params![user])?.unwrap_or_default())
+    }
+
     /// Those that were replaced after `since`.
     pub fn earlier_push_settings(
         &self,

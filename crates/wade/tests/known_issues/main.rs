@@ -395,6 +395,11 @@ known_issues! { catching_up:
         => "the bridge lacks three good messages",
 }
 
+known_issues! { filters:
+    a_filtered_bot_gets_the_messages_before_a_change_that_it_undid
+        => "the timeline lacks the command",
+}
+
 fixed! { bridges:
     a_rejoin_sends_a_bridge_no_old_ban_again,
     an_outage_that_ends_during_a_retry_ends_in_order,

@@ -34,6 +34,7 @@ const PRIVATE: &str = "127.0.0.1";
 const SLOWNESS: Duration = Duration::from_secs(1);
 const BASED_PAGE: &str =
     "<base target=_top><base href='..'><base href=/no/><meta property=og:image content=image.png>";
+const BLANK_BASE: &str = "<base href=about:blank><meta property=og:image content=image.png>";
 
 pub(crate) struct Site {
     address: SocketAddr,
@@ -65,6 +66,7 @@ impl Site {
         let router = Router::new()
             .route("/page", get(page))
             .route("/deep/page", get(async || Html(BASED_PAGE)))
+            .route("/blank-base", get(async || Html(BLANK_BASE)))
             .route("/endless", get(endless))
             .route("/bomb", get(bomb))
             .route("/to", get(async |RawQuery(to): RawQuery| Redirect::to(&to.unwrap())))
@@ -203,6 +205,14 @@ async fn a_preview_comes_no_sooner_because_somebody_else_has_read_the_link() {
 
     assert!(asked.elapsed() >= SLOWNESS);
     assert_eq!(site.visits(), 1);
+}
+
+#[tokio::test]
+async fn a_base_that_is_no_web_address_is_ignored() {
+    let (mut server, site) = (previewing_server(&World::new()), Site::start(LISTED).await);
+    server.start().await;
+    let found = preview(&server.user("ada").await, &site.url("/blank-base")).await.ok();
+    assert_eq!(found["og:image:width"], 300);
 }
 
 #[tokio::test]

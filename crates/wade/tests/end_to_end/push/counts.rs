@@ -252,6 +252,17 @@ async fn a_calls_own_signalling_marks_no_mention_as_read() {
 }
 
 #[tokio::test]
+async fn a_call_that_is_answered_or_rejected_is_not_unread() {
+    let Scene { room, ada, bob, .. } = &Scene::new().await;
+    for kind in ["m.call.answer", "m.call.reject"] {
+        ada.send(room, "m.call.invite", json!({ "call_id": kind })).await;
+        assert_eq!(unread(bob, room).await, [1, 0]);
+        bob.send(room, kind, json!({ "call_id": kind })).await;
+        assert_eq!(unread(bob, room).await, [0, 0], "{kind}");
+    }
+}
+
+#[tokio::test]
 async fn a_redaction_that_a_filter_hides_still_lowers_the_counts() {
     let scene @ Scene { room, ada, bob, .. } = &Scene::new().await;
     let regretted = scene.mention().await;

@@ -297,6 +297,38 @@ async fn a_user_cannot_make_the_server_call_a_private_address() {
 }
 
 #[tokio::test]
+async fn full_state_pushes_nothing_that_earlier_rules_have_pushed_or_muted() {
+    let world = World::new();
+    let mut home = Server::new(&world);
+    home.set("push.allow_ips", ["127.0.0.1"]).start().await;
+    let ((hub, gate), mut gateway) = tokio::join!(world.gated_wade(), Gateway::start());
+    let (ada, bob) = (hub.user("ada").await, home.user("bob").await);
+    let room = ada.create_public_room().await;
+    gate.hold("/state");
+    bob.join(&room, hub.name()).await;
+    set_pusher(&bob, "key", json!({ "url": gateway.url })).await.ok();
+    let pushed = ada.say(&room, "Hello").await;
+    assert_eq!(gateway.taken().await["event_id"], pushed);
+    let mute = format!("/pushrules/global/room/{}", escape(&room));
+    bob.put(&mute, json!({ "actions": [] })).await.ok();
+    ada.say(&room, "Muted").await;
+    let mention = ada.say(&room, "Bob?").await;
+    assert_eq!(gateway.taken().await["event_id"], mention);
+    let groups = "/pushrules/global/underride/.m.rule.message/actions";
+    bob.put(groups, json!({ "actions": [] })).await.ok();
+    bob.put(&format!("{mute}/enabled"), json!({ "enabled": false })).await.ok();
+    let (wanted, mention) = (ada.say(&room, "Wanted").await, ada.say(&room, "Bob!").await);
+    assert_eq!(gateway.taken().await["event_id"], mention);
+
+    gate.release();
+    bob.state(&room).await;
+    let last = ada.say(&room, "Are you there?").await;
+
+    assert_eq!(gateway.taken().await["event_id"], wanted);
+    assert_eq!(gateway.taken().await["event_id"], last);
+}
+
+#[tokio::test]
 async fn the_first_words_of_a_direct_chat_notify_once_its_members_are_known() {
     let world = World::new();
     let mut home = Server::new(&world);
