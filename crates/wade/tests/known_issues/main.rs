@@ -91,6 +91,13 @@ fixed! { blank_copies:
     an_honest_newcomer_blanks_no_message_on_synapse,
 }
 
+known_issues! { crossed_visits:
+    an_invite_that_crosses_a_withdrawn_knock_is_usable_or_gone
+        => "Bob's sync has an invite, the room has him as `leave`",
+    a_short_visit_shows_no_message_that_was_redacted_before_it
+        => "Carol first joined after the redaction",
+}
+
 fixed! { lost_targets:
     a_redaction_during_an_absence_is_applied_through_synapse,
     a_redacted_redaction_is_applied_after_an_outage,
