@@ -187,6 +187,7 @@ impl Federation {
             spawn_service("gossip rooms", gossip.clone().supervise());
         }
         let resyncs = peer_clients.reports.clone();
+        let large_transactions = api::LargeTransactions::new(peer_clients.bulk.clone());
         let remote = Remote::new(
             identity.clone(),
             store.clone(),
@@ -230,6 +231,7 @@ impl Federation {
                 blank_copies: BlankCopies { keys: keys.clone(), transport },
                 directory: features.directory,
                 indexer: features.indexer,
+                large_transactions,
                 media: features.media,
                 openid_tokens: features.openid_tokens,
                 edu_handlers: features.edu_handlers,

@@ -176,6 +176,11 @@ impl PeerClient {
             let present = self.room.until(|status| status.is_steady).await.state.full();
             OptionFuture::from(present.map(|it| self.trust(index, it))).await.transpose()
         };
+        // The state's source may have left out an event that we took without proof, and whose key can be had by now.
+        let named = state.clone();
+        if self.room.read(move |view| view.names_unlisted(&named)).await? {
+            self.check_forgeries_again().await?;
+        }
         if self.may_have_made_up(event, state.clone()).await? {
             return compare(Trust::Stranger).await;
         }
@@ -335,5 +340,14 @@ mod tests {
     fn a_huge_state_that_nobody_serves_whole_is_fetched_in_the_end() {
         let attempt = |lacking: usize, _| lacking.saturating_sub(share_of_an_attempt(lacking));
         assert_eq!((0..2000).fold(200_000, attempt), 0);
+    }
+
+    /// Each attempt first has a server list the whole state and fail to give it, which takes seconds.
+    #[test]
+    #[should_panic(expected = "known issue: a huge state that nobody serves whole takes hours")]
+    fn a_huge_state_that_nobody_serves_whole_is_fetched_in_a_hundred_attempts() {
+        let attempt = |lacking: usize, _| lacking.saturating_sub(share_of_an_attempt(lacking));
+        let left = (0..100).fold(200_000, attempt);
+        assert!(left == 0, "known issue: a huge state that nobody serves whole takes hours");
     }
 }

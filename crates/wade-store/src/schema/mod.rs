@@ -84,6 +84,10 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("spooled_hashes.sql"),
     include_str!("carried_settings.sql"),
     include_str!("presence.sql"),
+    include_str!("ledger_entries.sql"),
+    include_str!("imported_locks.sql"),
+    include_str!("owed_settings.sql"),
+    include_str!("owed_receipts.sql"),
     include_str!("unconfirmed_removals.sql"),
 ];
 

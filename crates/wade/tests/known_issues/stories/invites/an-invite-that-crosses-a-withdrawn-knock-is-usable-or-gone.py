@@ -1,10 +1,5 @@
-"""Q42, Q24 (a client's syncs have the room's state, and a slow link costs no right answer).
+"""Alice accepts Bob's knock just as he takes it back. His sync must show the invite only if the room has it.
 
-Alice accepts Bob's knock just as he takes it back. Her /invite gets 200. The room resolves the two to his leave, but his syncs show the
-invite for good, and accepting it gives 403. The known cases have a third server's ban or an invite that failed. Here all succeeded.
-
-Cause: `tell_invitee` (wade-rooms/src/engine/send/outbox.rs) tells nothing of an invite that never won, nor of an end that the invitee's
-server made. And `invite` (wade-federation/src/api/invite.rs) records it over Bob's later leave, though it cites the knock which that ended.
 CONTROL=1: she invites him after he has taken the knock back.
 """
 
