@@ -343,3 +343,9 @@ Each plot was played with four schedules at `cb561e70`.
 | 55001125 | 2 | A user was kicked, and then their kicker. With a head on old parents the first kick lost, so the user was in again and read shared history. | The server seems right. The audit resolves the message with one other event, and this takes two. It is unchanged. |
 | 55000076 | 1 | States differ behind an invented parent. | A known issue, not traced further. |
 | 55000305, 55000632 | 0 | | Not reproduced. |
+
+About 290 new seeds from 56000000 passed at `cb561e70`. With some of the fixes, at least 48 ran from 56001000, and with all of them 226 from 56002000. Two failed, and each fails in one schedule of four at `cb561e70` too. Both are open.
+
+- In 56001048 a server with `repair = false` and a clock that was ahead took a topic for older than its join, since the room was at the greatest depth and the parent was late. Neither the topic nor any later event counted.
+  `an_event_that_seemed_older_than_our_join_counts_once_its_late_parent_shows_otherwise` is expected to fail.
+- In 56002001 a user rejoined through a resident that did not cite their last messages. Their next did not descend from those, and a client was shown it first. That looks like [the known issue](rejoining.md).
