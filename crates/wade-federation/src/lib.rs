@@ -19,6 +19,7 @@ use axum::{Router, middleware::map_response_with_state};
 use ruma::{OwnedServerName, serde::Base64};
 pub use wade_delivery::outbound::{PeerReport, PeerReports};
 use wade_delivery::{
+    blank_copies::BlankCopies,
     gossip::{self, Gossip},
     inbound::{Inbox, Reminders, joins::Joins},
     outbound::{self, Delivery},
@@ -186,6 +187,7 @@ impl Federation {
             spawn_service("gossip rooms", gossip.clone().supervise());
         }
         let resyncs = peer_clients.reports.clone();
+        let large_transactions = api::LargeTransactions::new(peer_clients.bulk.clone());
         let remote = Remote::new(
             identity.clone(),
             store.clone(),
@@ -211,7 +213,7 @@ impl Federation {
             us,
             store: store.clone(),
             rooms: rooms.clone(),
-            transport,
+            transport: transport.clone(),
             digests: digests.clone(),
             gossip: gossip.clone(),
             rosters,
@@ -226,8 +228,10 @@ impl Federation {
             api: Api {
                 servers,
                 appservices: features.appservices,
+                blank_copies: BlankCopies { keys: keys.clone(), transport },
                 directory: features.directory,
                 indexer: features.indexer,
+                large_transactions,
                 media: features.media,
                 openid_tokens: features.openid_tokens,
                 edu_handlers: features.edu_handlers,

@@ -36,11 +36,13 @@ pub mod joins;
 mod keys;
 pub mod knocks;
 mod ledger;
+mod ledger_entry;
 pub mod log_index;
 mod lost_entries;
 pub mod media;
 mod notice_rooms;
 mod numbers;
+mod owed_receipts;
 mod parallel;
 pub mod parked;
 pub mod postgres;
@@ -65,6 +67,7 @@ mod tables;
 #[cfg(test)]
 mod tests;
 pub mod unannounced_profiles;
+mod unconfirmed_removals;
 mod value;
 
 pub use self::{

@@ -36,11 +36,13 @@ const BY_ID: &[&str] = &[
     "DELETE FROM parked WHERE room_id = ?1",
     "DELETE FROM carried_settings WHERE room_id = ?1",
     "DELETE FROM followed_upgrades WHERE room_id = ?1 OR successor = ?1",
+    "DELETE FROM owed_receipts WHERE room_id = ?1",
     "DELETE FROM published_rooms WHERE room_id = ?1",
     "DELETE FROM receipts WHERE room_id = ?1",
     "DELETE FROM refused_events WHERE room_id = ?1",
     "DELETE FROM stripped WHERE room_id = ?1",
     "DELETE FROM sent_joins WHERE room_id = ?1",
+    "DELETE FROM unconfirmed_removals WHERE room_id = ?1",
     // A mark names rows and state nodes, which would be another room's if this one is joined again.
     "UPDATE memberships SET departure = NULL WHERE room_id = ?1",
 ];

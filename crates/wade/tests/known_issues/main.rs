@@ -77,6 +77,7 @@ known_issues! { scripted_peers:
 fixed! { stale_invites:
     a_ban_ends_an_invite_though_the_inviter_has_left,
     a_refusal_ends_a_knock_despite_a_failed_invite,
+    a_rejoin_shows_a_running_sync_no_old_ban,
 }
 
 known_issues! { denied_servers:
@@ -86,9 +87,8 @@ known_issues! { denied_servers:
         => "has Carol as invite and Dan as None",
 }
 
-known_issues! { blank_copies:
-    an_honest_newcomer_blanks_no_message_on_synapse
-        => "Sam was joined throughout",
+fixed! { blank_copies:
+    an_honest_newcomer_blanks_no_message_on_synapse,
 }
 
 fixed! { lost_targets:
@@ -96,8 +96,8 @@ fixed! { lost_targets:
     a_redacted_redaction_is_applied_after_an_outage,
 }
 
-known_issues! { waits:
-    a_withdrawn_invite_holds_up_no_other_room => "a message in an unrelated room",
+fixed! { waits:
+    a_withdrawn_invite_holds_up_no_other_room,
 }
 
 known_issues! { backlogs:
@@ -105,18 +105,24 @@ known_issues! { backlogs:
         => "the first send waited for the backlog",
 }
 
+fixed! { ledgers:
+    a_ledger_that_is_copied_after_the_restore_still_counts,
+    a_start_on_an_old_copy_costs_a_newer_backup_nothing,
+    the_ledger_reserves_names_though_the_key_is_lost_too,
+    history_comes_back_after_a_rotation_and_an_empty_disk,
+    a_restore_undoes_no_erasure_of_an_account_that_it_lacks,
+    a_rotation_on_an_old_data_folder_loses_no_promotion,
+    a_restore_does_not_prolong_a_retired_key,
+    a_second_restore_revives_no_session_from_before_a_new_password,
+    a_restore_revives_no_session_that_ended_before_a_takeover,
+}
+
 known_issues! { restores:
-    a_second_restore_revives_no_session_from_before_a_new_password
-        => "the thief's token works after the password was reset",
-    a_restore_revives_no_session_that_ended_before_a_takeover
-        => "the thief's token gives 200, and the old password 200",
     a_room_that_was_left_after_the_backup_stays_left_among_plain_peers
         => "Alice is joined again at home",
 }
 
 known_issues! { everyday_use:
-    a_user_with_full_push_rules_can_join_an_upgraded_room
-        => "Bob is in the room, and his joins gave",
     a_redacted_join_in_version_8_does_not_split_the_members
         => "s later the newcomer lacks the members",
 }
@@ -329,6 +335,11 @@ fixed! { moderation:
     an_upload_under_way_ends_with_a_suspension,
     invites_in_initial_state_obey_the_rate_and_the_block,
     redacting_a_user_goes_past_a_second_first_join,
+    redacting_a_user_after_a_restart_reaches_the_backlog,
+    redacting_a_user_reaches_what_the_server_has_missed,
+    redacting_a_user_reaches_a_room_that_the_backup_lacks,
+    make_admin_after_a_restart_undoes_no_change_of_power,
+    leaving_a_room_after_a_restore_takes_out_who_joined_since,
 }
 
 fixed! { invites:
@@ -354,6 +365,7 @@ fixed! { encryption:
 }
 
 fixed! { clients:
+    a_user_with_full_push_rules_can_join_an_upgraded_room,
     a_repeated_join_does_not_mute_an_upgraded_room_again,
     a_preview_names_no_image_that_the_cache_has_dropped,
     presence_denies_no_shared_room_during_partial_state,
@@ -379,15 +391,14 @@ fixed! { clients:
 }
 
 known_issues! { catching_up:
-    a_bad_item_holds_up_nothing_after_a_bridges_outage
+    two_bad_items_hold_up_nothing_after_a_bridges_outage
         => "the bridge lacks three good messages",
-    a_rejoin_shows_a_running_sync_no_old_ban
-        => "after the new invite, her sync had the room under",
 }
 
 fixed! { bridges:
     a_rejoin_sends_a_bridge_no_old_ban_again,
     an_outage_that_ends_during_a_retry_ends_in_order,
+    a_bad_item_holds_up_nothing_after_a_bridges_outage,
     a_join_during_a_bridges_outage_keeps_back_no_message,
     a_bridge_is_told_of_a_returning_users_new_device,
     a_bridge_can_count_its_one_time_keys,

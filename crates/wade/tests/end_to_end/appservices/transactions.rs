@@ -438,8 +438,9 @@ async fn after_an_outage_it_is_sent_any_number_of_receipts() {
     peer.put(server.name(), "/_matrix/federation/v1/send/1", body.to_string()).await.ok();
     bridge.set_failing(false);
 
-    let has_all = async || (bridge.all("ephemeral").len() == count).then_some(());
-    eventually("it has each receipt once", has_all).await;
+    let has_all = async || (bridge.count("ephemeral") >= count).then_some(());
+    eventually("it has each receipt", has_all).await;
+    assert_eq!(bridge.all("ephemeral").len(), count);
 }
 
 #[tokio::test]
@@ -501,8 +502,9 @@ async fn events_on_which_a_bridge_always_has_an_internal_error_hold_up_no_other(
     scene.bridge.receives("events", |it| it["content"]["body"] == "After").await;
 
     scene.server.kill();
+    let file = scene.bridge.register_with_new_token(&scene.world);
     scene.bridge.set_throwing(None);
-    scene.server.start().await;
+    scene.server.set("appservices.registrations", [file]).start().await;
 
     scene.bridge.receives("events", |it| it["content"]["body"] == "zq-odd 2").await;
     assert_eq!(scene.bridge.messages(), ["Before", "After", "zq-odd 1", "zq-odd 2"]);
