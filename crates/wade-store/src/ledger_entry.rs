@@ -5,6 +5,7 @@ use ruma::{
 };
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
+use wade_graph::Membership;
 
 /// Stands for a secret, or for an address that its owner may want forgotten.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +51,8 @@ pub(crate) enum Entry {
     DelayedEventNotSent(String, String, u64),
     /// With the user's join, unless they are out.
     Membership(OwnedUserId, OwnedRoomId, Option<OwnedEventId>),
+    /// An invite, a knock or the end of either, with the JSON of its `Outside`.
+    Outside(OwnedUserId, OwnedRoomId, Membership, OwnedEventId, String),
     Peer(OwnedRoomId, OwnedServerName),
 }
 
@@ -83,7 +86,12 @@ impl Entry {
             Self::DelayedEventsDropped(user) => format!("schedule {user}"),
             Self::DelayedEventRestarted(id) => format!("restart {id}"),
             Self::DelayedEventNotSent(id, ..) => format!("outcome {id}"),
-            Self::Membership(..) | Self::Peer(..) => return None,
+            Self::Membership(user, room, Some(_)) | Self::Outside(user, room, ..) => {
+                format!("membership {user} {room}")
+            }
+            // The graph may bring an exit after the invite that follows it.
+            Self::Membership(.., None) => return None,
+            Self::Peer(room, peer) => format!("peer {room} {peer}"),
         })
     }
 

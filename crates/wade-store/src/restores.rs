@@ -79,6 +79,12 @@ impl Store {
         Ok(self.runs.iter().nth_back(1).is_some_and(|run| noted.contains(&run.number)))
     }
 
+    /// Where the last run to note a restore began.
+    pub(crate) fn position_of_last_restore(&self) -> Result<Option<StreamPosition>> {
+        let noted = self.restored_runs()?;
+        Ok(self.runs.iter().rfind(|run| noted.contains(&run.number)).map(|run| run.start))
+    }
+
     fn restored_runs(&self) -> Result<Vec<u64>> {
         self.values("SELECT run FROM restores", params![])
     }

@@ -315,6 +315,7 @@ impl Memberships {
         if !is_invite || target.server_name() == draft.sender.server_name() {
             return self.state_wait.set_state(room, draft).await;
         }
+        self.state_wait.until_caught_up(room).await?;
         Ok(self.remote.invite(room, draft).await?)
     }
 

@@ -7,15 +7,20 @@
 //! A standby that takes over a database which cannot have gone back does not ask again.
 //!
 //! A room that *knows* that it has lost events signs nothing, and goes on asking for as long as it
-//! takes. If it knows of nobody to ask, it gives any server that joined in the lost time a while to call.
+//! takes. It also asks the servers that the ledger has seen come in the lost time. If it has no other server
+//! even then, it gives any that the ledger has missed a while to call.
 //! What one room proves about the disk holds for every room that has other servers.
 //!
 //! No number of answers is enough, since names are free and our last event may have reached one peer alone.
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures_util::{FutureExt, StreamExt, future, stream::FuturesUnordered};
-use ruma::{OwnedEventId, OwnedServerName};
+use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName};
 use tokio::{
     sync::{Notify, Semaphore},
     task::JoinSet,
@@ -83,6 +88,8 @@ struct Asking {
     timeout: Duration,
     /// Those that kept the last attempt waiting in vain, while others helped.
     silent: HashSet<OwnedServerName>,
+    /// Those that came in the lost time, whom the room's state may lack.
+    lost_peers: Vec<OwnedServerName>,
 }
 
 /// Clones take turns in asking.
@@ -110,7 +117,13 @@ impl CatchUp {
                 return;
             }
             let (began, occasion, silent) = (Instant::now(), Occasion::Start, HashSet::new());
-            let asking = Asking { occasion, time_to_answer: timeout, timeout, silent };
+            let asking = Asking {
+                occasion,
+                time_to_answer: timeout,
+                timeout,
+                silent,
+                lost_peers: Vec::new(),
+            };
             let level = this.attempt(&room, asking).await.map(|(level, _)| level);
             let (room, took) = (room.id(), began.elapsed());
             match level {
@@ -129,6 +142,7 @@ impl CatchUp {
     /// Looks after each room that knows that it is behind, for as long as the server runs.
     pub(super) async fn supervise(self, rooms: Rooms) {
         spawn(fall_behind_once_proven(self.store.clone(), rooms.clone()));
+        let mut lost_peers = self.lost_peers(&rooms).await;
         let (mut tasks, mut behind) = (JoinSet::new(), HashSet::new());
         loop {
             let found = tokio::select! {
@@ -141,19 +155,37 @@ impl CatchUp {
             };
             for room in found {
                 if room.status().catching_up.is_some() && behind.insert(room.id().to_owned()) {
-                    tasks.spawn(self.clone().until_caught_up(room));
+                    let lost_peers = lost_peers.remove(room.id()).unwrap_or_default();
+                    tasks.spawn(self.clone().until_caught_up(room, lost_peers));
                 }
             }
         }
     }
 
-    async fn until_caught_up(self, room: Room) -> Room {
+    /// The servers that came in the lost time, for each room that is behind at the start.
+    async fn lost_peers(&self, rooms: &Rooms) -> BTreeMap<OwnedRoomId, Vec<OwnedServerName>> {
+        let is_behind = |room: Room| room.status().catching_up.is_some();
+        while rooms.all().into_iter().any(is_behind) {
+            if let Ok(mut peers) = self.store.read(Store::peers_since_restored_copy).await {
+                peers.retain(|id, _| rooms.get(id).is_some_and(is_behind));
+                return peers;
+            }
+            time::sleep(DISK_RETRY).await;
+        }
+        BTreeMap::new()
+    }
+
+    async fn until_caught_up(self, room: Room, lost_peers: Vec<OwnedServerName>) -> Room {
         let (mut was_level_with_some, mut silent) = (false, HashSet::new());
         let has_news = |status: &Status| {
             status.destinations.servers().next().is_some()
                 || status.catching_up != Some(CatchingUp::default())
         };
-        _ = time::timeout(self.wait_for_callers, room.until(has_news)).await;
+        let last_call = Instant::now() + self.wait_for_callers;
+        if lost_peers.is_empty() {
+            _ = time::timeout_at(last_call, room.until(has_news)).await;
+        }
+        let had_news = has_news(&room.status());
         let (began, mut occasion) = (Instant::now(), Occasion::Loss);
         while let Some(as_of) = room.status().catching_up {
             let timeout = (began.elapsed() / 4).clamp(SHORTEST_TIMEOUT, LONGEST_TIMEOUT);
@@ -161,7 +193,13 @@ impl CatchUp {
             // ancestors may bring others. But those may be lost too, so this wait has an end.
             let is_following = began.elapsed() >= FETCH_TIMEOUT || is_in_graph(&room, as_of).await;
             let time_to_answer = timeout.max(TIME_TO_ANSWER);
-            let asking = Asking { occasion, time_to_answer, timeout, silent };
+            let asking = Asking {
+                occasion,
+                time_to_answer,
+                timeout,
+                silent,
+                lost_peers: lost_peers.clone(),
+            };
             occasion = Occasion::LossAgain;
             let level;
             (level, silent) = match self.attempt(&room, asking).await {
@@ -176,7 +214,9 @@ impl CatchUp {
                 LevelWith::Nobody => false,
                 LevelWith::NotTheWitness => began.elapsed() >= PATIENCE_WITH_A_WITNESS,
                 LevelWith::Some => was_level_with_some && began.elapsed() >= FETCH_TIMEOUT,
-                LevelWith::All => true,
+                LevelWith::All => {
+                    had_news || has_news(&room.status()) || Instant::now() >= last_call
+                }
             };
             was_level_with_some |= level == LevelWith::Some;
             if !(is_enough && is_following) || room.end_catching_up(as_of).await.is_err() {
@@ -191,11 +231,16 @@ impl CatchUp {
     async fn attempt(
         &self,
         room: &Room,
-        Asking { occasion, time_to_answer, timeout, silent }: Asking,
+        Asking { occasion, time_to_answer, timeout, silent, mut lost_peers }: Asking,
     ) -> Result<(LevelWith, HashSet<OwnedServerName>)> {
         let is_start = occasion == Occasion::Start;
         let most = if is_start { ASKED } else { ASKED_WHEN_BEHIND };
         let mut peers = self.peers_in_order(room, most).await?;
+        let status = room.status();
+        lost_peers
+            .retain(|it| status.local_members > 0 && status.acl.allows(it) && !peers.contains(it));
+        let mut is_alone = peers.is_empty();
+        peers.splice(..0, lost_peers);
         if peers.is_empty() {
             return Ok((LevelWith::All, HashSet::new()));
         }
@@ -208,7 +253,7 @@ impl CatchUp {
             let asked = Instant::now();
             let answer = tokio::select! {
                 biased;
-                answer = ask_for_heads(&round, !is_start) => answer,
+                answer = ask_for_heads(&round, !is_start) => Some(answer),
                 () = until_given_up(&round, &self.store, time) => None,
             };
             // A connection can run out of time a little before the question does.
@@ -250,7 +295,9 @@ impl CatchUp {
             tokio::select! {
                 biased;
                 Some((round, answer, took, was_slow)) = answers.next() => {
-                    if let Some(answer) = answer {
+                    // One that came in the lost time may have left again.
+                    is_alone &= matches!(&answer, Some(Err(failure)) if failure.denial().is_some());
+                    if let Some(Ok(answer)) = answer {
                         // One peer that has an event of ours outweighs those that have none.
                         lacks_own_events = lacks_own_events.max(answer.lacks_own_events);
                         let has_ours = answer.lacks_own_events == Some(true) && witnesses.includes(&round.peer);
@@ -273,6 +320,7 @@ impl CatchUp {
         let has_newcomers =
             self.peers_in_order(room, 0).await?.iter().any(|it| !known.contains(it));
         let level = match fetched {
+            _ if is_alone && !has_newcomers => LevelWith::All,
             _ if !fetched.contains(&true) => LevelWith::Nobody,
             _ if lacks_witness => LevelWith::NotTheWitness,
             _ if fetched.contains(&false) || has_newcomers => LevelWith::Some,
@@ -299,7 +347,7 @@ impl CatchUp {
 
 /// A room that `is_behind` asks again while the peer itself says that it cannot answer just now.
 /// Others do not, or a peer that always fails would hold up every start.
-async fn ask_for_heads(round: &Round, is_behind: bool) -> Option<heads::Response> {
+async fn ask_for_heads(round: &Round, is_behind: bool) -> Result<heads::Response, Failure> {
     let may_pass = |failure: &Failure| {
         failure.status().is_some_and(|it| matches!(it.as_u16(), 401 | 429 | 500..))
     };
@@ -309,7 +357,7 @@ async fn ask_for_heads(round: &Round, is_behind: bool) -> Option<heads::Response
             Err(failure) if is_behind && may_pass(&failure) => {
                 time::sleep(RETRIES.nth(attempts)).await
             }
-            answer => return answer.ok(),
+            answer => return answer,
         }
         attempts += 1;
     }

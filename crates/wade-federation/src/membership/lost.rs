@@ -1,6 +1,6 @@
-//! Users whom a room counts in, while we have no record of that room.
+//! Users whom a room counts in, while we do not follow that room.
 //!
-//! Their join was lost with a disk, or went through without our knowing. A room that we do know
+//! Their join was lost with a disk, or went through without our knowing. A room that we do follow
 //! needs none of this, since its events decide who is in it. Here we have no events to go by, so a
 //! peer's [reminder](wade_delivery::inbound::Reminder) only raises the question. It takes a join that we
 //! signed ourselves, and servers that the peer did not choose can veto it.
@@ -28,7 +28,7 @@ use wade_resync::{
     failure::{Failure, RemoteError, Result},
     peer_client::TEMPLATE_LIMITS,
 };
-use wade_rooms::{MembershipRecord, RoomLocks};
+use wade_rooms::{MembershipRecord, RoomLocks, View};
 use wade_store::Store;
 use wade_tasks::spawn_worker;
 
@@ -133,7 +133,7 @@ impl Remote {
             time::sleep(self.rejoin_after).await;
             finding = self.poll(&witnesses, &join).await;
         }
-        if finding == Finding::NotCounted || self.rooms.get(room).is_some() {
+        if finding == Finding::NotCounted || self.room_knows_better(&join).await? {
             return Ok(());
         }
         // The witnesses may all be gone for good, or may have been ourselves.
@@ -163,10 +163,22 @@ impl Remote {
         }
     }
 
+    /// Whether we have a member in the room, or its events have put the user out after `join`.
+    async fn room_knows_better(&self, join: &Pdu) -> wade_rooms::Result<bool> {
+        let Some(room) = self.rooms.get(join.room_id()) else { return Ok(false) };
+        let (user, depth) = (join.sender().to_owned(), join.depth());
+        room.read(move |view: &View| {
+            let last = view.membership(&user)?.and_then(|record| record.event_id);
+            let last = last.map(|id| view.find(&id)).transpose()?.flatten();
+            Ok(view.status().local_members > 0 || last.is_some_and(|it| it.depth() >= depth))
+        })
+        .await
+    }
+
     /// The reminder's join, if it is our own and its sender still counts it.
     async fn counted_join(&self, reminder: &Reminder) -> Option<(RoomVersion, Pdu)> {
         let Reminder { room, user, origin, join, .. } = reminder;
-        if self.rooms.get(room).is_some() {
+        if self.rooms.get(room).is_some_and(|room| room.status().local_members > 0) {
             return None;
         }
         let MembershipAtPeer::Welcome(terms) = self.regard(origin, room, user).await else {
@@ -228,7 +240,8 @@ impl Remote {
     }
 }
 
-/// Whether the user's last word is that they want no more of the room.
+/// Whether the user's last word is that they want no more of the room. That they have forgotten it says
+/// nothing, since that may be from before `join`.
 fn has_quit_since(join: &Pdu, record: &MembershipRecord) -> bool {
     let declined_at = record.outside.as_ref().and_then(|outside| outside.declined_at);
     // Anybody can make an invite and take it back, so only the user's own leave counts by itself.
@@ -237,7 +250,7 @@ fn has_quit_since(join: &Pdu, record: &MembershipRecord) -> bool {
         .and_then(|outside| serde_json::from_str::<Signed>(outside.pdu.get()).ok())
         .filter(|leave| leave.sender == join.sender());
     let quit_at = declined_at.max(own_leave.map(|leave| leave.origin_server_ts));
-    record.is_forgotten || quit_at >= Some(join.origin_server_ts())
+    quit_at >= Some(join.origin_server_ts())
 }
 
 #[derive(Deserialize)]

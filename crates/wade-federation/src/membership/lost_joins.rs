@@ -10,6 +10,7 @@ use ruma::api::federation::event::get_event::v1 as get_event;
 use tokio::time;
 use wade_delivery::inbound::Reminders;
 use wade_resync::peer_client::TEMPLATE_LIMITS;
+use wade_rooms::View;
 use wade_store::{LostJoin, Store};
 use wade_tasks::Backoff;
 
@@ -26,7 +27,6 @@ impl Remote {
         let joins = joins.inspect_err(|error| tracing::warn!("rooms may not come back: {error}"));
         let mut joins = joins.unwrap_or_default();
         for attempt in 0..ATTEMPTS {
-            joins.retain(|join| self.rooms.get(&join.room).is_none());
             if joins.is_empty() {
                 break;
             }
@@ -37,8 +37,19 @@ impl Remote {
         }
     }
 
-    /// Gives `join` back unless all its peers deny it.
+    /// Gives `join` back unless its room can decide on it, or all its peers deny it.
     async fn recall(&self, join: LostJoin, reminders: &Reminders) -> Option<LostJoin> {
+        if let Some(room) = self.rooms.get(&join.room) {
+            let id = join.id.clone();
+            let can_decide = move |view: &View| -> wade_rooms::Result<bool> {
+                let is_in_graph =
+                    view.find(&id)?.map(|it| view.is_in_graph(it.hash())).transpose()?;
+                Ok(view.status().local_members > 0 || is_in_graph == Some(true))
+            };
+            if let Ok(true) = room.read(can_decide).await {
+                return None;
+            }
+        }
         let answers = join_all(join.peers.iter().map(|peer| {
             let request = get_event::Request::new(join.id.clone());
             self.peer_clients.transport.send_within(peer, request, TEMPLATE_LIMITS)

@@ -47,11 +47,13 @@ pub(crate) fn append(file: &Path, lines: &[Line]) -> io::Result<File> {
     Ok(file)
 }
 
-/// Drops all but each device's latest refresh. Gives the new size.
+/// Drops all but each device's latest refresh, and each user's latest invite or knock in a room. Gives the new size.
 pub(crate) fn compact(file: &Path) -> io::Result<u64> {
     let (mut lines, mut seen) = (read(file)?, HashSet::new());
     lines.sort_by_key(|&(number, _)| std::cmp::Reverse(number));
-    lines.retain(|(_, it)| !matches!(it, Entry::Refreshed(..)) || seen.insert(it.subject()));
+    lines.retain(|(_, it)| {
+        !matches!(it, Entry::Refreshed(..) | Entry::Outside(..)) || seen.insert(it.subject())
+    });
     lines.reverse();
     let draft = file.with_added_extension("draft");
     fs::remove_file(&draft).ok();

@@ -2,6 +2,7 @@
 
 mod names_and_rooms;
 mod redo;
+mod spent_invites;
 #[cfg(test)]
 mod tests;
 

@@ -3,17 +3,19 @@
 use std::{collections::BTreeMap, fs};
 
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, ServerName, UserId};
+use wade_graph::Membership;
 
 use crate::{
     Batch, Result, Store,
-    ledger::{Ledger, file},
+    ledger::{Ledger, Line, file},
     ledger_entry::Entry,
+    value::params,
 };
 
 /// Of the peers that have been noted for a room, the latest are asked.
 const PEERS_ASKED: usize = 8;
 
-/// The last that the ledger knows of a user in a room, while the database lacks that room.
+/// The last that the ledger knows of a user in a room, while the database has them out of it.
 pub struct LostJoin {
     pub room: OwnedRoomId,
     pub id: OwnedEventId,
@@ -67,12 +69,28 @@ impl Store {
         let mut lost = Vec::new();
         for ((user, room), join) in joins {
             if let Some((id, peers)) = join.zip(peers.get(&room).cloned())
-                && self.membership(&user, &room)?.is_none_or(|it| it.outside.is_some())
+                && self.membership(&user, &room)?.is_none_or(|it| it.membership != Membership::Join)
             {
                 lost.push(LostJoin { room, id, peers });
             }
         }
         Ok(lost)
+    }
+
+    /// The servers that have come into each room since the last copy to be restored was made, latest first.
+    pub fn peers_since_restored_copy(&self) -> Result<BTreeMap<OwnedRoomId, Vec<OwnedServerName>>> {
+        let mut peers = BTreeMap::<_, Vec<_>>::new();
+        let Some(since) = self.position_of_last_restore()? else { return Ok(peers) };
+        // An entry that is redone gets a new position.
+        let sql = "SELECT line FROM ledger_entries WHERE position >= ?1 ORDER BY number DESC";
+        let lines: Vec<String> = self.values(sql, params![since])?;
+        for line in lines {
+            if let Ok((_, Entry::Peer(room, peer))) = serde_json::from_str::<Line>(&line) {
+                peers.entry(room).or_default().push(peer);
+            }
+        }
+        peers.values_mut().for_each(|peers| peers.truncate(PEERS_ASKED));
+        Ok(peers)
     }
 }
 

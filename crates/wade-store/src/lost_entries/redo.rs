@@ -51,6 +51,7 @@ impl Store {
         let last = HashMap::<_, _>::from_iter(lines.iter().map(|(n, it)| (it.subject(), *n)));
 
         let others = batch.entries.len();
+        self.end_invites_spent_in(&lines, batch)?;
         let mut redo = Redo { store: self, batch, stored, deleted_files: Vec::new() };
         for line @ (number, entry) in &lines {
             if let Entry::Deactivated(user) | Entry::Erased(user, true) = entry
@@ -109,6 +110,12 @@ impl Redo<'_> {
             | Entry::DelayedEventRestarted(_)
             | Entry::Membership(..)
             | Entry::Peer(..) => {}
+            Entry::Outside(user, room, membership, event, json) => {
+                if let Ok(outside) = serde_json::from_str(json) {
+                    batch.set_outside_membership(user, room, *membership, event, outside);
+                    batch.disregard_depth_of_early_invite(user, room);
+                }
+            }
             Entry::PasswordHash(user, Some(hash)) => batch.set_password_hash(user, hash.clone()),
             Entry::LoggedIn(user, device) | Entry::Refreshed(user, device) => {
                 batch.end_tokens_of(user, device);

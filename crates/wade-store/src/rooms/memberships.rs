@@ -261,6 +261,8 @@ impl Batch {
         event: &EventId,
         outside: Outside,
     ) {
+        let json = serde_json::to_string(&outside).expect("it is made of JSON");
+        self.entries.push(Entry::Outside(user.into(), room.into(), membership, event.into(), json));
         let sql = "DELETE FROM early_invites WHERE user_id = ?1 AND room_id = ?2";
         self.push(sql, params![user, room]);
         if matches!(membership, Membership::Invite | Membership::Knock) {

@@ -148,6 +148,7 @@ fixed! { disks:
     after_an_empty_disk_a_message_brings_us_back_and_typing_does_not,
     an_old_data_folder_signs_nothing_while_no_peer_answers,
     the_ledger_brings_us_back_to_a_silent_room,
+    a_message_after_a_restore_reaches_a_synapse_that_joined_after_the_backup,
     peers_learn_that_a_device_was_lost_with_a_disk,
     a_restored_server_asks_a_failed_peer_again_before_it_signs,
     a_message_after_an_empty_disk_follows_its_senders_last,

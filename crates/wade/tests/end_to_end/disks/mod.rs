@@ -8,6 +8,7 @@ mod empty;
 mod full;
 mod keys;
 mod ledger;
+mod memberships;
 mod old;
 mod order;
 mod power;

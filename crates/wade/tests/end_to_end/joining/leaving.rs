@@ -236,3 +236,36 @@ async fn a_knock_and_a_rejection_during_partial_state_are_in_our_own_full_state(
 
     converge(&bob, &ada, &room).await;
 }
+
+/// What the room has for a user who takes back their knock after its resident has left.
+async fn knock_taken_back_without_its_resident(is_founder: bool) -> serde_json::Value {
+    let world = World::new();
+    let (hub, other, home) = tokio::join!(world.wade(), world.wade(), world.wade());
+    let (ada, cleo, bob) = tokio::join!(hub.user("ada"), other.user("cleo"), home.user("bob"));
+    let room = &ada.create_public_room().await;
+    cleo.join(room, hub.name()).await;
+    cleo.state(room).await;
+    let rule = ada.set_state(room, "m.room.join_rules", json!({ "join_rule": "knock" })).await;
+    cleo.sees(room, &rule).await;
+    let (resident, leaver, stayer) =
+        if is_founder { (&hub, &ada, &cleo) } else { (&other, &cleo, &ada) };
+    knock(&bob, room, resident.name()).await;
+    has_membership(stayer, room, &bob, "knock").await;
+    leaver.leave(room).await;
+    has_membership(stayer, room, leaver, "leave").await;
+
+    bob.leave(room).await;
+    stayer.content(room, &format!("m.room.member/{}", bob.id)).await.ok()["membership"].clone()
+}
+
+#[tokio::test]
+async fn a_knock_whose_resident_has_left_is_taken_back_through_the_founders_server() {
+    assert_eq!(knock_taken_back_without_its_resident(false).await, "leave");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the knock stands")]
+async fn a_knock_whose_resident_has_left_is_taken_back_though_that_was_the_founders_server() {
+    let membership = knock_taken_back_without_its_resident(true).await;
+    assert_eq!(membership, "leave", "known issue: the knock stands");
+}
