@@ -91,6 +91,11 @@ fixed! { blank_copies:
     an_honest_newcomer_blanks_no_message_on_synapse,
 }
 
+known_issues! { crossed_visits:
+    a_short_visit_shows_no_message_that_was_redacted_before_it
+        => "Carol first joined after the redaction",
+}
+
 fixed! { lost_targets:
     a_redaction_during_an_absence_is_applied_through_synapse,
     a_redacted_redaction_is_applied_after_an_outage,
@@ -146,6 +151,7 @@ fixed! { disks:
     after_an_empty_disk_a_message_brings_us_back_and_typing_does_not,
     an_old_data_folder_signs_nothing_while_no_peer_answers,
     the_ledger_brings_us_back_to_a_silent_room,
+    a_message_after_a_restore_reaches_a_synapse_that_joined_after_the_backup,
     peers_learn_that_a_device_was_lost_with_a_disk,
     a_restored_server_asks_a_failed_peer_again_before_it_signs,
     a_message_after_an_empty_disk_follows_its_senders_last,
