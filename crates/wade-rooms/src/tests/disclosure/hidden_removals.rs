@@ -1,7 +1,8 @@
 //! A ban or a leave that the resident has hidden or omitted.
 
-use ruma::{MilliSecondsSinceUnixEpoch, server_name};
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, server_name};
 use serde_json::json;
+use wade_graph::Trust;
 
 use super::{ada_says, is_given, is_sent, joined_partially};
 use crate::{
@@ -9,7 +10,8 @@ use crate::{
     tests::{
         history_states::visibility,
         latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
-        model::{FOUNDER, member, message, topic},
+        model::{FOUNDER, Model, member, message, topic},
+        server::Server,
     },
 };
 
@@ -126,4 +128,47 @@ fn a_server_whose_ban_the_resident_hid_is_not_sent_our_own_users_messages_in_an_
 
     let sent = is_sent(&server, "rogue", &said);
     assert_eq!(sent, [false; 2], "known issue: an open room gives on its resident's word");
+}
+
+/// The resident hides the join of Carol, a moderator. She then bans Bob, and `speaker` says something.
+/// Gives that message.
+fn a_ban_by_a_hidden_moderator(speaker: &str) -> (Model, Server, OwnedEventId) {
+    let (bob, carol) = ("@bob:far", "@carol:hub");
+    let mut model = room();
+    let hidden = model.add(member(carol, carol, "join"));
+    model.add(member(bob, bob, "join"));
+    model.add(model.levels(FOUNDER, json!({carol: 50})));
+    let parent = model.add(message(FOUNDER, "Welcome"));
+    let mut server = ada_joins(&mut model);
+    server.fetch_all(&model);
+    let mut lie = model[&parent].before.clone();
+    lie.retain(|_, id| *id != hidden);
+    server.supply_state_as(&model, &parent, &lie);
+    let start = model.order.len();
+    model.add(member(carol, bob, "ban"));
+    let secret = model.add(message(speaker, "A secret"));
+    follow(&mut server, &model, start);
+    assert!(model[&secret].accepted && server.engine.status().awaits_witnesses);
+    (model, server, secret)
+}
+
+#[test]
+fn a_message_that_one_peers_state_rejects_is_withheld_until_a_witness_is_heard() {
+    let (model, mut server, secret) = a_ban_by_a_hidden_moderator("@carol:hub");
+
+    assert!(!is_given(&server, "far", &secret));
+    assert_eq!(is_sent(&server, "far", &secret), [false; 2]);
+    server.compare(&model, Trust::Vouched, |id| model[id].before.clone());
+    server.resync(&model);
+
+    assert!(!server.serves("far", &secret) && server.serves("rogue", &secret));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a ban that a false state rejects closes nothing")]
+fn a_ban_that_one_peers_state_rejects_closes_the_messages_that_it_accepts() {
+    let (_, server, secret) = a_ban_by_a_hidden_moderator(FOUNDER);
+
+    let is_withheld = !server.serves("far", &secret);
+    assert!(is_withheld, "known issue: a ban that a false state rejects closes nothing");
 }

@@ -265,6 +265,11 @@ impl View {
         if provisional.is_some_and(|it| it.auth_result.verdict == Verdict::Rejected) {
             return Ok(false);
         }
+        // So it is if one peer's state has. Nobody else could deliver our own messages.
+        let is_rejected = meta.under_full_state.is_some_and(|it| it.verdict == Verdict::Rejected);
+        if is_rejected && !is_ours && self.rests_on_one_peer(basis) {
+            return Ok(false);
+        }
         // We cite nothing that is still waiting, unless across a gap.
         let lists = match basis.before {
             Before::Known(_) if is_ours => &[&held.rejected][..],
