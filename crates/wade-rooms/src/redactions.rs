@@ -2,11 +2,31 @@
 
 use std::sync::Arc;
 
-use ruma::events::{StateEventType, TimelineEventType};
-use wade_graph::{AuthEvents, Event, EventIndex, Graph, Slot};
+use ruma::{
+    EventId, UserId,
+    events::{StateEventType, TimelineEventType},
+};
+use wade_graph::{AuthEvents, Draft, Event, EventIndex, Graph, RoomState, RoomVersion, Slot};
 use wade_store::rooms::Display;
 
-use crate::{Result, cache::ReadCache};
+use crate::{Error, Result, cache::ReadCache};
+
+pub(crate) fn target_of(redaction: &Draft) -> Option<&EventId> {
+    redaction.content.get("redacts")?.as_str()?.try_into().ok()
+}
+
+/// Whether `state` lets one of our own users redact `target`.
+pub(crate) fn may_redact(
+    graph: &impl Graph<Error = Error>,
+    version: RoomVersion,
+    state: RoomState,
+    sender: &UserId,
+    target: Option<Arc<Event>>,
+) -> Result<bool> {
+    let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
+    let powers = AuthEvents::select(graph, state, &slots, &AuthEvents::default())?;
+    Ok(target.is_some_and(|it| it.sender() == sender) || powers.may_redact(version, sender))
+}
 
 /// The name of the saved field that says whether a redaction came after its sender lost the power.
 pub(crate) fn too_late_field(redaction: EventIndex) -> String {

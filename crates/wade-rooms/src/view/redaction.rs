@@ -4,9 +4,12 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use ruma::OwnedEventId;
-use wade_graph::{Event, EventIndex, Graph, PackedPdu};
+use wade_graph::{Draft, Event, EventIndex, Graph, PackedPdu};
 
-use crate::{PackedEvent, Result, View, redactions::is_by_same_server};
+use crate::{
+    PackedEvent, Result, View,
+    redactions::{is_by_same_server, may_redact, target_of},
+};
 
 const BULK: usize = 512;
 
@@ -21,6 +24,12 @@ pub struct Shown {
 }
 
 impl View {
+    /// Whether [`crate::SendCondition::MayRedact`] holds just now.
+    pub fn allows_redaction(&self, draft: &Draft) -> Result<bool> {
+        let target = target_of(draft).map(|id| self.find(id)).transpose()?.flatten();
+        may_redact(self, self.version(), self.status().state, &draft.sender, target)
+    }
+
     pub fn shown(&self, event: Arc<Event>) -> Result<Shown> {
         let Some(redaction) = self.cache.redaction_of(&event)? else {
             let sticky_until_ms = self.sticky_until_ms(&event)?;

@@ -1,13 +1,12 @@
 //! What a request demands beyond the authorization rules. It is checked in the turn that signs the event.
 
-use std::sync::Arc;
+use wade_graph::{Draft, Graph, Membership, Unauthorized};
 
-use ruma::{EventId, UserId, events::StateEventType};
-use wade_graph::{
-    AuthEvents, Draft, Event, Graph, Membership, RoomState, RoomVersion, Slot, Unauthorized,
+use crate::{
+    Result,
+    engine::Engine,
+    redactions::{may_redact, target_of},
 };
-
-use crate::{Error, Result, View, engine::Engine};
 
 #[derive(Clone, Copy)]
 pub enum SendCondition {
@@ -46,28 +45,4 @@ impl Engine {
         let target = target.map(|index| self.buffer.event(index)).transpose()?;
         may_redact(&self.buffer, self.version, self.state(), &draft.sender, target)
     }
-}
-
-impl View {
-    /// Whether [`SendCondition::MayRedact`] holds just now.
-    pub fn allows_redaction(&self, draft: &Draft) -> Result<bool> {
-        let target = target_of(draft).map(|id| self.find(id)).transpose()?.flatten();
-        may_redact(self, self.version(), self.status().state, &draft.sender, target)
-    }
-}
-
-fn target_of(redaction: &Draft) -> Option<&EventId> {
-    redaction.content.get("redacts")?.as_str()?.try_into().ok()
-}
-
-fn may_redact(
-    graph: &impl Graph<Error = Error>,
-    version: RoomVersion,
-    state: RoomState,
-    sender: &UserId,
-    target: Option<Arc<Event>>,
-) -> Result<bool> {
-    let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
-    let powers = AuthEvents::select(graph, state, &slots, &AuthEvents::default())?;
-    Ok(target.is_some_and(|it| it.sender() == sender) || powers.may_redact(version, sender))
 }
