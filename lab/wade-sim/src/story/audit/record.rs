@@ -52,6 +52,8 @@ pub(super) struct Entry {
     pub holders: BTreeMap<Host, Holding>,
     /// Whether some copy that can spread is not a redacted one.
     pub has_content: bool,
+    /// The holders whose copy is a redacted one.
+    pub stripped_at: Vec<Host>,
 }
 
 pub(super) struct Record {
@@ -159,7 +161,9 @@ impl Record {
             };
             let has_content =
                 copies.iter().any(|it| passes_it_on(&it.host) && it.content == pdu.content);
-            entries.insert(id, Entry { pdu, verdict, fate, holders, has_content });
+            let stripped = copies.iter().filter(|it| it.content != pdu.content);
+            let stripped_at = stripped.map(|it| it.host).collect();
+            entries.insert(id, Entry { pdu, verdict, fate, holders, has_content, stripped_at });
             order.push(id);
         }
         ensure!(pdus.is_empty(), "a server has stored an event under a wrong ID");

@@ -101,7 +101,7 @@ pub(super) async fn check_held(
     let host = person.client.host;
     let asker = room.servers().into_iter().find(|&other| other != host);
     let is_receipt = |id| world.receipts.borrow().iter().any(|it| it.event == id);
-    for Entry { pdu, fate, holders, .. } in owed_to(world, record, person)? {
+    for entry @ Entry { pdu, fate, holders, .. } in owed_to(world, record, person)? {
         // These were promised to nobody, and the state does not depend on them.
         let is_rogues = pdu.origin().is_some_and(|origin| world.is_rogue(origin));
         if is_rogues || *fate == Fate::CutOff && !is_receipt(pdu.id()) {
@@ -113,7 +113,7 @@ pub(super) async fn check_held(
             bail!("saved: s{host} lacks {pdu}, which is {fate:?} and held by {holders:?}");
         }
         if let Some(asker) = asker.filter(|_| *fate == Fate::Sound && is_receipt(pdu.id())) {
-            let is_served = shown.contains(&pdu.id()) || serves(world, host, asker, pdu).await?;
+            let is_served = shown.contains(&pdu.id()) || serves(world, host, asker, entry).await?;
             ensure!(is_served, "saved: s{host} does not serve {pdu}, whose ancestors all survive");
         }
         world.count("events found where they are owed");
@@ -121,15 +121,30 @@ pub(super) async fn check_held(
     Ok(())
 }
 
-async fn serves(world: &World, host: Host, asker: Host, pdu: &Pdu) -> Result<bool> {
-    let request = get_event::Request::new(pdu.event_id.as_str().try_into()?);
-    match world
-        .as_peer(asker)?
-        .send_within(&ServerName::parse(name_of(host))?, request, ANSWERS)
-        .await
-    {
+/// A server that has a message only stripped may leave it to another, if that gives it whole (ruling 26).
+async fn serves(world: &World, host: Host, asker: Host, entry: &Entry) -> Result<bool> {
+    let (Entry { pdu, holders, stripped_at, .. }, peer) = (entry, world.as_peer(asker)?);
+    let ask = async |host| {
+        let request = get_event::Request::new(pdu.event_id.as_str().try_into()?);
+        anyhow::Ok(peer.send_within(&ServerName::parse(name_of(host))?, request, ANSWERS).await)
+    };
+    match ask(host).await? {
         Ok(_) => Ok(true),
         Err(wade_net::Error::Refused(refusal)) if refusal.status == 404 => Ok(false),
+        Err(wade_net::Error::Refused(refusal))
+            if refusal.errcode.as_ref().is_some_and(|it| it.ends_with("PARTIAL_STATE"))
+                && pdu.state_key.is_none()
+                && stripped_at.contains(&host) =>
+        {
+            for &other in holders.keys().filter(|&it| !stripped_at.contains(it) && *it != asker) {
+                if let Ok(answer) = ask(other).await?
+                    && Pdu::parse(&pdu.event_id, &answer.pdu)?.content == pdu.content
+                {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        }
         Err(error) => Err(error).with_context(|| format!("asking s{host} as s{asker}")),
     }
 }
