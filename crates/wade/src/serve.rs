@@ -38,7 +38,7 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
     let mut starting_on = None;
     let outcome = start_and_serve(settings, &mut starting_on).await;
     match starting_on.as_ref().map(Postgres::lease) {
-        Some(lease) if matches!(lease.confirm_at_once(), Err(wade_store::Error::NotActive)) => {
+        Some(lease) if lease.was_taken_away() => {
             availability::lost(Some(&lease), None).await;
             start_over()
         }

@@ -114,7 +114,8 @@ impl LargeTransactions {
         Self { files, space, reading: Semaphore::new(1).into() }
     }
 
-    /// All such files together take no more than half of the `spare` bytes of the disk.
+    /// All such files together take no more than half of the `spare` bytes of the database's disk, nor
+    /// of what is free on their own, which may be another.
     async fn write(
         &self,
         mut body: UnreadBody,
@@ -123,13 +124,16 @@ impl LargeTransactions {
         revoked: &CancellationToken,
     ) -> Result<(Arc<File>, Option<Lease<Address>>)> {
         let (most, declared) = (sizes::TRANSACTION_IN_A_FILE as u64, body.declared_length());
-        let room = most.min(spare / 2).max(1);
         if declared.is_none_or(|length| length > most) {
             return Err(MatrixError::too_large(format!("The body is over {most} bytes")));
-        } else if declared > Some(room) {
+        }
+        let file = self.files.new_file().await.map_err(of_disk)?;
+        let disk = rustix::fs::fstatvfs(&file).map_err(MatrixError::internal)?;
+        let room = most.min(spare.min(disk.f_bavail * disk.f_frsize) / 2).max(1);
+        if declared > Some(room) {
             return Err(wade_store::Error::Full.into());
         }
-        let mut file = tokio::fs::File::from_std(self.files.new_file().await.map_err(of_disk)?);
+        let mut file = tokio::fs::File::from_std(file);
         let (deadline, mut written, mut lease) = (time::Instant::now() + TIME_TO_ARRIVE, 0, None);
         while let Some(chunk) =
             time::timeout_at(deadline, body.chunk()).await.map_err(too_slow)??

@@ -26,6 +26,10 @@ impl Latest {
         let Value::Text(key) = Key(subject).into() else { unreachable!("a key is text") };
         self.0.get(&key).copied().unwrap_or(0)
     }
+
+    fn outdates(&self, number: u64, entry: &Entry) -> bool {
+        entry.outdated_by().any(|it| self.of(&it) >= number)
+    }
 }
 
 struct Redo<'a> {
@@ -47,7 +51,7 @@ impl Store {
         let stored = Latest(self.rows(sql, params![])?.into_iter().collect());
         let mut lines = self.lines_in(folders)?;
         lines.dedup_by_key(|(number, _)| *number);
-        lines.retain(|(number, entry)| entry.outdated_by().all(|it| stored.of(&it) < *number));
+        lines.retain(|(number, entry)| !stored.outdates(*number, entry));
         let last = HashMap::<_, _>::from_iter(lines.iter().map(|(n, it)| (it.subject(), *n)));
 
         let others = batch.entries.len();
@@ -67,7 +71,15 @@ impl Store {
                 || matches!(entry, Entry::LoggedOutEverywhere(..))
                 || last[&entry.subject()] == *number
             {
-                redo.apply(line)?;
+                match entry {
+                    Entry::Deactivated(user)
+                        if last[&entry.subject()] != *number
+                            && redo.was_used_after(*number, user)? =>
+                    {
+                        redo.end_rights_from_before(*number, user)?;
+                    }
+                    _ => redo.apply(line)?,
+                }
                 redo.batch.keep_copy_of(line);
             }
         }
@@ -100,6 +112,34 @@ impl Store {
 }
 
 impl Redo<'_> {
+    fn was_used_after(&self, number: u64, user: &UserId) -> Result<bool> {
+        let (devices, emails) = (self.store.devices(user)?, self.store.emails_of(user)?);
+        let was_seen = devices.iter().any(|it| it.last_seen > number / 1000);
+        let mut uses = [Entry::PasswordHash(user.into(), None), Entry::Admin(user.into(), false)]
+            .into_iter()
+            .chain(devices.into_iter().map(|it| Entry::Refreshed(user.into(), it.device_id)))
+            .chain(emails.iter().map(|(address, _)| removal_of(user, address)));
+        Ok(was_seen || uses.any(|it| self.stored.outdates(number, &it)))
+    }
+
+    /// For a deactivation that was undone. The user's data stays, since some of it may be newer.
+    fn end_rights_from_before(&mut self, number: u64, user: &UserId) -> Result<()> {
+        let is_due = |entry| !self.stored.outdates(number, &entry);
+        if is_due(Entry::PasswordHash(user.into(), None)) {
+            let sql = "UPDATE accounts SET password_hash = NULL WHERE user_id = ?1";
+            self.batch.push(sql, params![user]);
+        }
+        if is_due(Entry::Admin(user.into(), false)) {
+            self.batch.set_admin(user, false);
+        }
+        for (address, _) in self.store.emails_of(user)? {
+            if is_due(removal_of(user, &address)) {
+                self.batch.remove_email(user, &address);
+            }
+        }
+        self.apply(&(number, Entry::DelayedEventsDropped(user.into())))
+    }
+
     fn apply(&mut self, (number, entry): &Line) -> Result<()> {
         let Self { store, batch, stored, deleted_files } = self;
         match entry {
@@ -181,6 +221,10 @@ impl Redo<'_> {
         }
         Ok(())
     }
+}
+
+fn removal_of(user: &UserId, address: &str) -> Entry {
+    Entry::EmailRemoved(user.into(), Digest::of(&folded(address)))
 }
 
 fn log_out(batch: &mut Batch, user: &UserId, device: &DeviceId) {

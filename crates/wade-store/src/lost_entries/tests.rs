@@ -98,6 +98,29 @@ fn a_takeover_redoes_nothing_over_a_newer_change() {
 }
 
 #[test]
+fn a_deactivation_that_was_undone_ends_only_the_rights_from_before_it() {
+    for newer in [None, Some("newer".to_owned())] {
+        let (mut first, disk, backup) = backed_up(|batch| {
+            batch.set_password_hash(ada(), "stolen".to_owned());
+            batch.add_email(ada(), "stolen@a.test", 0);
+        });
+        first.commit(&disk, |batch| batch.deactivate_account(ada()));
+        first.commit(&disk, |batch| batch.reactivate_account(ada()));
+        Process::new().commit(&backup, |batch| {
+            newer.iter().for_each(|hash| batch.set_password_hash(ada(), hash.clone()));
+            batch.add_email(ada(), "newer@a.test", 0);
+        });
+
+        let store = first.start(&backup);
+        let account = store.account(ada()).unwrap().unwrap();
+        assert!(!account.is_admin && !account.is_deactivated);
+        assert_eq!(account.password_hash, newer);
+        let emails = store.emails_of(ada()).unwrap();
+        assert_eq!(Vec::from_iter(emails.iter().map(|it| &*it.0)), ["newer@a.test"]);
+    }
+}
+
+#[test]
 fn the_process_that_was_last_active_redoes_what_the_others_did() {
     let (mut first, disk, backup) = backed_up(|batch| log_in(batch, "THIEF", 1));
     let mut second = Process::new();

@@ -54,6 +54,7 @@ struct State {
     is_failing: bool,
     failed_renewals: u64,
     is_lost: bool,
+    is_released: bool,
 }
 
 impl State {
@@ -94,7 +95,13 @@ impl Lease {
         renewals: i64,
         renewed: Stamp,
     ) -> Self {
-        let state = State { renewed, is_failing: false, failed_renewals: 0, is_lost: false };
+        let state = State {
+            renewed,
+            is_failing: false,
+            failed_renewals: 0,
+            is_lost: false,
+            is_released: false,
+        };
         let lease = Self {
             address: link.address.clone(),
             term,
@@ -156,12 +163,18 @@ impl Lease {
         self.wait_for(|state| state.is_lost.then_some(())).await;
     }
 
+    /// Whether it is gone, and not by [`Self::release`].
+    pub fn was_taken_away(&self) -> bool {
+        let state = self.state.borrow();
+        state.is_lost && !state.is_released
+    }
+
     /// Lets another process take over without waiting. It blocks for a round trip.
     pub fn release(&self) {
         if self.state.borrow().is_lost {
             return;
         }
-        self.lose();
+        self.state.send_modify(|state| (state.is_lost, state.is_released) = (true, true));
         let mut link = Link::new(&self.address);
         let sql = "UPDATE wade_lease SET is_held = false WHERE term = ?1";
         // If this fails or is slow, the lease runs out by itself.

@@ -20,9 +20,7 @@ pub(crate) struct Files {
 impl Files {
     pub(crate) fn load(&self) -> Result<Certificate> {
         let read = |path: &PathBuf| {
-            text_file::read(path)
-                .map(String::into_bytes)
-                .with_context(|| format!("cannot read {}", path.display()))
+            text_file::read_bytes(path).with_context(|| format!("cannot read {}", path.display()))
         };
         Certificate::from_pem(&read(&self.certificates)?, &read(&self.key)?).with_context(|| {
             format!("cannot use {} with {}", self.certificates.display(), self.key.display())

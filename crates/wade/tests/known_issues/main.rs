@@ -115,9 +115,17 @@ fixed! { ledgers:
     a_restore_does_not_prolong_a_retired_key,
     a_second_restore_revives_no_session_from_before_a_new_password,
     a_restore_revives_no_session_that_ended_before_a_takeover,
+    a_lost_deactivation_that_was_undone_takes_nothing_newer,
+}
+
+fixed! { starting:
+    a_start_that_fails_on_postgresql_ends_and_says_why,
+    a_certificate_with_latin_1_before_it_is_read,
 }
 
 known_issues! { restores:
+    a_lost_deactivation_that_was_undone_takes_what_an_old_session_saved
+        => "the newer key backup gives 404",
     a_room_that_was_left_after_the_backup_stays_left_among_plain_peers
         => "Alice is joined again at home",
 }
@@ -128,6 +136,7 @@ known_issues! { everyday_use:
 }
 
 fixed! { as_root:
+    an_unsigned_transaction_does_not_fill_the_data_folder,
     lost_commits_are_noticed_after_restored_was_run_as_root,
     a_restart_on_a_full_disk_gives_no_bare_io_error,
     reading_goes_on_if_a_token_is_due_on_a_full_disk,
