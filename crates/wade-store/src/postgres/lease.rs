@@ -174,11 +174,13 @@ impl Lease {
         if self.state.borrow().is_lost {
             return;
         }
-        self.state.send_modify(|state| (state.is_lost, state.is_released) = (true, true));
+        self.lose();
         let mut link = Link::new(&self.address);
-        let sql = "UPDATE wade_lease SET is_held = false WHERE term = ?1";
+        let sql = "UPDATE wade_lease SET is_held = false WHERE term = ?1 RETURNING term";
         // If this fails or is slow, the lease runs out by itself.
-        _ = block_on(async { timeout(VALID_FOR, link.run(sql, params![self.term])).await });
+        let found = block_on(async { timeout(VALID_FOR, link.run(sql, params![self.term])).await });
+        let was_gone = matches!(found, Ok(Ok(rows)) if rows.is_empty());
+        self.state.send_modify(|state| state.is_released = !was_gone);
     }
 
     /// Blocks on `work`, but gives up when a renewal fails. After the database's own failover, a
