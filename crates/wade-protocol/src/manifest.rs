@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use ruma::{OwnedEventId, OwnedServerName};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use wade_graph::{Prefix, Subtree};
+use wade_graph::{Digest, Prefix, Subtree};
 
 use crate::digest::EncodedDigest;
 
@@ -43,7 +43,8 @@ impl Manifest {
     /// Enough for several million members.
     const MAX_CHUNKS: usize = 16_384;
 
-    /// `None` unless they are in order and do not overlap.
+    /// `None` unless there are some, in order, and none is empty or overlaps another. Nothing would be
+    /// fetched for an empty one, so no seal would show that it is false.
     pub fn subtrees(&self) -> Option<Vec<Subtree>> {
         let subtree = |Listed(prefix, digest): &Listed| {
             Some(Subtree { prefix: Prefix::from_hex(prefix)?, digest: (*digest).into() })
@@ -51,6 +52,9 @@ impl Manifest {
         let subtrees: Vec<_> = self.chunks.iter().map(subtree).collect::<Option<_>>()?;
         let is_apart =
             |a: &Subtree, b: &Subtree| a.prefix < b.prefix && !a.prefix.covers(&b.prefix);
-        (subtrees.len() <= Self::MAX_CHUNKS && subtrees.is_sorted_by(is_apart)).then_some(subtrees)
+        let are_sound = (1..=Self::MAX_CHUNKS).contains(&subtrees.len())
+            && subtrees.iter().all(|subtree| subtree.digest != Digest::default())
+            && subtrees.is_sorted_by(is_apart);
+        are_sound.then_some(subtrees)
     }
 }

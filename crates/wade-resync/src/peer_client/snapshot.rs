@@ -46,8 +46,8 @@ impl PeerClient {
     /// The state that `manifest` describes. The room then holds all of its members that verify.
     pub(super) async fn gather(&self, manifest: Manifest, timeout: Duration) -> Result<StateIds> {
         let (room, source) = (self.room.id(), &self.server);
-        let subtrees = manifest.subtrees();
-        let subtrees = subtrees.ok_or_else(|| Failure::bad_answer(source, "chunks overlap"))?;
+        let unsound = || Failure::bad_answer(source, "chunks are missing, empty or overlapping");
+        let subtrees = manifest.subtrees().ok_or_else(unsound)?;
         let earlier = self.room.gathered().await?.state();
         let (wanted, mut removed) =
             self.room.read(move |view| take_stock(view, earlier, &subtrees)).await?;

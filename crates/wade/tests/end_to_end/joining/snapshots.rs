@@ -262,3 +262,26 @@ async fn a_hostile_manifest_costs_only_time() {
         assert!(newcomer.peak_memory_mib() < 200);
     }
 }
+
+/// A newcomer that has gathered nothing yet is given a manifest with `lie` in it.
+async fn a_first_manifest_is_of_no_use(lie: fn(&mut Value)) {
+    let world = World::new();
+    let (crowd, newcomer) = tokio::join!(Crowd::new(&world), world.wade());
+    let lie = move |answer: &mut Value| lie(&mut answer["org.riverbendcommons.checkpoint"]);
+    crowd.gate.falsify("checkpoint=1", lie);
+
+    crowd.admit_fully(&newcomer).await;
+
+    newcomer.logs("its checkpoint is of no use").await;
+}
+
+/// Zeros are the digest of an empty subtree, which every newcomer has.
+#[tokio::test]
+async fn a_manifest_with_an_empty_chunk_does_not_empty_the_room() {
+    a_first_manifest_is_of_no_use(|it| it["chunks"][0][1] = json!("A".repeat(43))).await;
+}
+
+#[tokio::test]
+async fn a_manifest_without_chunks_does_not_empty_the_room() {
+    a_first_manifest_is_of_no_use(|it| it["chunks"] = json!([])).await;
+}
