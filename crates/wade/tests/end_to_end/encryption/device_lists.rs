@@ -371,10 +371,17 @@ async fn key_during_an_outage_after(memberships: &[&str]) -> Option<String> {
     let world = World::new();
     let (home, (mut away, gate)) = tokio::join!(world.wade(), world.gated_wade());
     let (ada, bob) = (home.user("ada").await, away.user("bob").await);
-    let (room, mut syncs) = (encrypted_room(&ada).await, Syncs::from_now(&ada).await);
+    let room = encrypted_room(&ada).await;
     bob.join(&room, home.name()).await;
     bob.state(&room).await;
-    away.user("cleo").await.join(&room, home.name()).await;
+    let cleo = away.user("cleo").await;
+    cleo.join(&room, home.name()).await;
+    // A late announcement would end the copy, so Bob's join must not be taken for that of his keys.
+    let later = json!({ "messages": { &ada.id: { "*": {} } } });
+    cleo.put("/sendToDevice/org.example.later/1", later).await.ok();
+    let has_come = async || ada.sync(None).await["to_device"]["events"].get(0).map(drop);
+    eventually("the earlier EDUs have come", has_come).await;
+    let mut syncs = Syncs::from_now(&ada).await;
     upload_device_keys(&bob, "first").await;
     learns_key(&mut syncs, &bob, "first").await;
     let has_a_copy = async || {

@@ -82,7 +82,10 @@ async fn the_furthest_receipt_of_each_thread_waits_for_a_peer_that_is_down() {
     peer.come_back();
 
     peer.is_sent_edu_with(&second).await;
-    let sent = Value::from(peer.is_sent_edu_with(&third).await).to_string();
+    peer.is_sent_edu_with(&third).await;
+    let later = json!({ "messages": { peer.user().as_str(): { "*": {} } } });
+    ada.put("/sendToDevice/org.example.later/1", later).await.ok();
+    let sent = Value::from(peer.is_sent_edu_with("org.example.later").await).to_string();
     assert!(!sent.contains(&first), "{sent}");
 }
 

@@ -461,7 +461,10 @@ async fn a_server_that_joined_later_shows_what_two_witnesses_left_out() {
             }
         });
     }
+    // If the hub is slow, a second join could follow the first, and so have another parent.
+    echo.hold("/make_join/");
     bob.join(&room, &format!("{}&via={}", hub.name(), deceived.name())).await;
+    echo.release();
     newcomer.logs(CHECKED).await;
     assert!(!bob.state(&room).await.values().any(|id| *id == ban));
 

@@ -179,10 +179,21 @@ async fn a_newcomers_first_message_waits_for_its_join_while_strangers_have_used_
     ada.sees(room, &words.0).await;
 }
 
-/// Only the newcomer has its join, and the `unheard` messages between that and the one that it pushes.
-async fn a_newcomer_speaks_after_the_flood(unheard: usize, serves_by_id: bool) {
+/// Only the newcomer has a member's `earlier` messages, its join, and the `unheard` messages between that
+/// and the one that it pushes.
+async fn a_newcomer_speaks_after_the_flood(earlier: usize, unheard: usize, serves_by_id: bool) {
     let victim = Victim::new().await;
     let Victim { world, server, room, ada, .. } = &victim;
+    let mut chain = Vec::<Signed>::new();
+    if earlier > 0 {
+        let member = Member::join(&victim).await;
+        for n in 0..earlier {
+            let auth = [&member.join, &member.rules[0]];
+            let parents = [chain.last().map_or(&member.join, |(id, _)| id)];
+            let fields = json!({ "auth_events": auth, "prev_events": parents, "depth": 100 + n });
+            chain.push(event(&member.server, room, fields));
+        }
+    }
     use_up_the_strangers_share(&victim).await;
     let said = Arc::new(OnceLock::<Vec<Signed>>::new());
     let ancestors = async |State(said): State<Arc<OnceLock<Vec<Signed>>>>, ask: Json<Value>| {
@@ -192,11 +203,16 @@ async fn a_newcomer_speaks_after_the_flood(unheard: usize, serves_by_id: bool) {
     let path = "/_matrix/federation/v1/get_missing_events/{room}";
     let router = Router::new().route(path, post(ancestors).with_state(said.clone()));
     let newcomer = Puppet::serving(world, router).await;
-    let (join, json) = newcomer.sign(&newcomer.make_join(room, server.name()).await.ok());
+    let mut offer = newcomer.make_join(room, server.name()).await.ok();
+    if let Some((last, _)) = chain.last() {
+        offer["event"]["prev_events"] = json!([last]);
+        offer["event"]["depth"] = json!(100 + earlier);
+    }
+    let (join, json) = newcomer.sign(&offer);
     let levels = &ada.state(room).await[&("m.room.power_levels".into(), String::new())];
-    let mut chain = vec![(join.to_string(), json)];
+    chain.push((join.to_string(), json));
     for n in 0..=unheard {
-        let (auth, parents) = (json!([join, levels]), [&chain[n].0]);
+        let (auth, parents) = (json!([join, levels]), [&chain[earlier + n].0]);
         let fields = json!({ "auth_events": auth, "prev_events": parents, "depth": 1000 + n });
         chain.push(event(&newcomer, room, fields));
     }
@@ -206,20 +222,26 @@ async fn a_newcomer_speaks_after_the_flood(unheard: usize, serves_by_id: bool) {
 
     let answer = push(&newcomer, server.name(), [words.clone()]).await;
 
-    answer.ok();
+    assert!(answer.status == 200, "known issue: an outsider's junk keeps a newcomer out");
     ada.sees(room, &words.0).await;
 }
 
 #[tokio::test]
 async fn a_newcomers_message_is_taken_with_its_ancestors_after_a_flood_if_its_join_comes_no_other_way()
  {
-    a_newcomer_speaks_after_the_flood(0, false).await;
-    a_newcomer_speaks_after_the_flood(10, false).await;
+    a_newcomer_speaks_after_the_flood(0, 0, false).await;
+    a_newcomer_speaks_after_the_flood(0, 10, false).await;
 }
 
 #[tokio::test]
 async fn a_newcomers_message_is_taken_after_a_flood_though_its_join_lies_far_back() {
-    a_newcomer_speaks_after_the_flood(20, true).await;
+    a_newcomer_speaks_after_the_flood(0, 20, true).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an outsider's junk keeps a newcomer out")]
+async fn a_newcomers_message_is_taken_after_a_flood_though_we_lack_many_ancestors_of_its_join() {
+    a_newcomer_speaks_after_the_flood(20, 0, true).await;
 }
 
 #[tokio::test]

@@ -284,7 +284,9 @@ async fn a_rejoin_is_answered_at_once_if_one_resident_is_behind_and_the_others_s
         via = format!("{silent}&via={via}");
     }
 
-    let answer = tokio::time::timeout(Duration::from_secs(3), cleo.try_join(&room, &via));
+    let began = std::time::Instant::now();
+    let _ = cleo.try_join(&room, &via).await;
 
-    assert!(answer.await.is_ok(), "known issue: a rejoin takes over 3 s to be refused");
+    let is_prompt = began.elapsed() < Duration::from_secs(3);
+    assert!(is_prompt, "known issue: a rejoin takes over 3 s to be refused");
 }

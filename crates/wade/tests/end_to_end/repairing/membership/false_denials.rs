@@ -1,6 +1,9 @@
 //! A resident that denies a join which the room has counted.
 
+use std::time::Duration;
+
 use serde_json::json;
+use tokio::time::timeout;
 
 use super::Member;
 use crate::{
@@ -105,6 +108,8 @@ async fn a_resident_without_power_over_our_user_gains_nothing_by_ignoring_the_jo
     resident.gate.forbid(&["/state_ids/"]);
 
     is_denied(&resident, &home, &room, 20).await;
+    // These outlast the wait for witnesses. If they do not come in time, the pauses have begun to grow.
+    timeout(Duration::from_secs(15), is_denied(&resident, &home, &room, 20)).await.ok();
 }
 
 #[tokio::test]

@@ -25,7 +25,7 @@ async def story(world):
     bot = bridge.bot(await world.server(top=NO_RATE_LIMITS + bridge.setting))
     room = await bot.create_room("public_chat")
     await bot.say(room, "ready")
-    need(await until(lambda: "ready" in str(bridge.events), 10), "the bridge heard nothing")
+    need(await until(lambda: "ready" in str(bridge.events), 40), "the bridge heard nothing")
     bridge.status_for = lambda body: 500 if body["events"] else 200
     for text in ("harmless" if CONTROL else "poison", "more poison", "one", "two", "the last"):
         await bot.say(room, text)

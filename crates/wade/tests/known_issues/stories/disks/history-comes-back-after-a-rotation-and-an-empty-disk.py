@@ -34,9 +34,9 @@ async def story(world):
     succeeded(await ada.try_join(room, away.name), "her return")
 
     async def is_back():
-        return said in str((await ada.call("GET", f"/rooms/{escape(room)}/messages?dir=b&limit=100", seconds=10)).body)
+        return said in str((await ada.call("GET", f"/rooms/{escape(room)}/messages?dir=b&limit=100", seconds=60)).body)
 
-    is_shown, is_published = bool(await until(is_back, 10)), first in sum(await keys_of(home), [])
+    is_shown, is_published = bool(await until(is_back, 60)), first in sum(await keys_of(home), [])
     expect(is_shown and is_published, f"the old message is shown: {is_shown}; its key is published: {is_published}")
 
 

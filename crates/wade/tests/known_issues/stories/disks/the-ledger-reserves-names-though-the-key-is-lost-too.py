@@ -32,6 +32,7 @@ async def story(world):
         await stranger.try_join(room, away.name)
         reads = await until(lambda: stranger.sees(room, secret), 10)
         expect(False, f"a stranger has registered her name{', and reads her private room' if reads else ''}")
+    expect(made.body.get("errcode") == "M_USER_IN_USE", f"the name was refused for another reason: {made.body}")
 
 
 run(story)

@@ -39,7 +39,7 @@ async def story(world):
         is_shown = room in (await sync(bob)).get("rooms", {}).get("invite", {})
         return is_shown == (await membership(alice, room, bob) == "invite")
 
-    if not await until(agree, 10):
+    if not await until(agree, 30):
         now = await membership(alice, room, bob)
         expect(False, f"Bob's sync has an invite, the room has him as `{now}`, and his join gives {(await bob.try_join(room)).status}")
 

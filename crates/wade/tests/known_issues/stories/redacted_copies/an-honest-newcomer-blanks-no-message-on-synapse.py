@@ -4,6 +4,7 @@ SYNAPSE_NEWCOMER=1: Bob is on a Synapse, which does blank it. CONTROL=1: the lin
 
 import asyncio
 import os
+import re
 
 from _mesh import CONTROL, VISIBILITY, Mesh, join, scroll, setting
 from case import expect, run
@@ -27,6 +28,11 @@ async def story(world):
     await join(bob, room, home)
     await scroll(bob, room)
     hello = await bob.say(room, "Hello")
+
+    async def has_asked():
+        return re.search(r"Got \d+ prev_events", synapse.log.read_text()) or await sam.sees(room, hello)
+
+    need(await until(has_asked, 60), "Synapse never asked for what it missed")
     await until(lambda: sam.sees(room, hello), 15)
     mesh.heal()
     last = await alice.say(room, "Later")
