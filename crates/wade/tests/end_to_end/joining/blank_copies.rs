@@ -23,6 +23,8 @@ async fn a_plain_member_gets_a_newcomers_blank_copy_only_once_no_other_reader_is
     ada.set_state(&room, "m.room.history_visibility", closed).await;
     let id = |id: String| OwnedEventId::try_from(id).unwrap();
     let hidden = id(ada.say(&room, "Nobody is here yet").await);
+    // A puppet would give the newcomer the whole message.
+    plain.serve_no_events();
     plain.join(&room, hub.name()).await;
     let said = id(ada.say(&room, "The meeting is at nine").await);
     bob.join(&room, hub.name()).await;
