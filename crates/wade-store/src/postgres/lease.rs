@@ -54,6 +54,7 @@ struct State {
     is_failing: bool,
     failed_renewals: u64,
     is_lost: bool,
+    is_released: bool,
 }
 
 impl State {
@@ -94,7 +95,13 @@ impl Lease {
         renewals: i64,
         renewed: Stamp,
     ) -> Self {
-        let state = State { renewed, is_failing: false, failed_renewals: 0, is_lost: false };
+        let state = State {
+            renewed,
+            is_failing: false,
+            failed_renewals: 0,
+            is_lost: false,
+            is_released: false,
+        };
         let lease = Self {
             address: link.address.clone(),
             term,
@@ -156,6 +163,12 @@ impl Lease {
         self.wait_for(|state| state.is_lost.then_some(())).await;
     }
 
+    /// Whether it is gone, and not by [`Self::release`].
+    pub fn was_taken_away(&self) -> bool {
+        let state = self.state.borrow();
+        state.is_lost && !state.is_released
+    }
+
     /// Lets another process take over without waiting. It blocks for a round trip.
     pub fn release(&self) {
         if self.state.borrow().is_lost {
@@ -163,9 +176,11 @@ impl Lease {
         }
         self.lose();
         let mut link = Link::new(&self.address);
-        let sql = "UPDATE wade_lease SET is_held = false WHERE term = ?1";
+        let sql = "UPDATE wade_lease SET is_held = false WHERE term = ?1 RETURNING term";
         // If this fails or is slow, the lease runs out by itself.
-        _ = block_on(async { timeout(VALID_FOR, link.run(sql, params![self.term])).await });
+        let found = block_on(async { timeout(VALID_FOR, link.run(sql, params![self.term])).await });
+        let was_gone = matches!(found, Ok(Ok(rows)) if rows.is_empty());
+        self.state.send_modify(|state| state.is_released = !was_gone);
     }
 
     /// Blocks on `work`, but gives up when a renewal fails. After the database's own failover, a
