@@ -11,6 +11,6 @@ One that is silent counts if it has answered in the last ten minutes. If none is
 
 **The cost.** Until Synapse hears from such a member, it lacks the newcomer's first messages too. Its request can take 3 s longer.
 
-**What is left.** The message is blanked if those members are all down for longer. A server that may read it, and is still seeking its content, serves what it has.
+**What is left.** The message is blanked if none of those members reaches Synapse [in five minutes](a-withheld-copy-kept-a-newcomer-unheard.md). A server that may read it, and is still seeking its content, serves what it has.
 
 **The tests.** `a_plain_member_gets_a_newcomers_blank_copy_only_once_no_other_reader_is_left` and `an_honest_newcomer_blanks_no_message_on_synapse`.

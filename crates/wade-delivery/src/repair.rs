@@ -39,7 +39,7 @@ use wade_store::Store;
 use wade_tasks::{spawn, spawn_service};
 
 use self::{catch_up::CatchUp, driver::Driver, round::Round, turns::PullTurns};
-use crate::inbound::Inbox;
+use crate::{blank_copies::BlankCopies, inbound::Inbox};
 
 const MAX_CLAIMS: usize = 64;
 
@@ -67,6 +67,7 @@ struct Shared {
     us: OwnedServerName,
     peer_clients: PeerClients,
     inbox: Inbox,
+    blank_copies: BlankCopies,
     asking: Semaphore,
     pulling: PullTurns,
 }
@@ -85,6 +86,10 @@ impl Repair {
         let (handle, claims) = mpsc::channel(MAX_CLAIMS);
         let shared = Arc::new(Shared {
             us,
+            blank_copies: BlankCopies::new(
+                peer_clients.keys.clone(),
+                peer_clients.transport.clone(),
+            ),
             peer_clients,
             inbox,
             asking: Semaphore::new(MAX_ASKING),
@@ -96,6 +101,11 @@ impl Repair {
         }
         spawn_service("catching up", catch_up.supervise(rooms.clone()));
         (Self { claims: handle, shared: shared.clone() }, supervise(rooms, shared, claims))
+    }
+
+    /// What is not pushed to a peer must not be served to it either.
+    pub fn blank_copies(&self) -> BlankCopies {
+        self.shared.blank_copies.clone()
     }
 
     /// Notes that `peer` has events which we lack.

@@ -19,7 +19,6 @@ use axum::{Router, middleware::map_response_with_state};
 use ruma::{OwnedServerName, serde::Base64};
 pub use wade_delivery::outbound::{PeerReport, PeerReports};
 use wade_delivery::{
-    blank_copies::BlankCopies,
     gossip::{self, Gossip},
     inbound::{Inbox, Reminders, joins::Joins},
     outbound::{self, Delivery},
@@ -213,7 +212,7 @@ impl Federation {
             us,
             store: store.clone(),
             rooms: rooms.clone(),
-            transport: transport.clone(),
+            transport,
             digests: digests.clone(),
             gossip: gossip.clone(),
             rosters,
@@ -228,7 +227,7 @@ impl Federation {
             api: Api {
                 servers,
                 appservices: features.appservices,
-                blank_copies: BlankCopies { keys: keys.clone(), transport },
+                blank_copies: repair.blank_copies(),
                 directory: features.directory,
                 indexer: features.indexer,
                 large_transactions,

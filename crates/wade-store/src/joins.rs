@@ -92,6 +92,12 @@ impl Store {
         Ok(span.is_some_and(|(earliest, latest)| (earliest..=latest).contains(&date.0.into())))
     }
 
+    pub fn has_unheard_leave(&self, room: &RoomId, user: &UserId) -> Result<bool> {
+        let sql = "SELECT ended FROM unheard_leaves WHERE room_id = ?1 AND user_id = ?2";
+        let ended: Vec<String> = self.values(sql, params![room, user])?;
+        Ok(!ended.is_empty())
+    }
+
     pub fn unheard_leaves(&self) -> Result<Vec<UnheardLeave>> {
         let sql =
             "SELECT room_id, user_id, via, content, ended, may_follow_a_knock FROM unheard_leaves";

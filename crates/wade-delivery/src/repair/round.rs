@@ -24,10 +24,7 @@ use super::{
     Shared,
     machine::{Outcome, RoundKind},
 };
-use crate::{
-    blank_copies::BlankCopies,
-    transaction::{MAX_PDUS, Transaction, says_busy},
-};
+use crate::transaction::{MAX_PDUS, Transaction, says_busy};
 
 /// What one visit may cost. The next goes on from there.
 pub(super) const MAX_PAGES: usize = 2000;
@@ -458,11 +455,8 @@ impl Round {
     /// Passes over any event that the peer fails on although it takes an empty transaction, and any
     /// that it is to [get elsewhere](BlankCopies). Says whether there was none.
     pub(super) async fn send_page(&self, events: &[Disclosed]) -> Result<bool> {
-        let clients = &self.shared.peer_clients;
-        let copies =
-            BlankCopies { keys: clients.keys.clone(), transport: clients.transport.clone() };
         let ids = events.iter().map(|event| event.id().to_owned()).collect();
-        let withheld = copies.withheld_from(&self.peer, &self.room, ids).await?;
+        let withheld = self.shared.blank_copies.withheld_from(&self.peer, &self.room, ids).await?;
         let events =
             Vec::from_iter(events.iter().filter(|it| !withheld.contains(it.id())).cloned());
         let (mut parts, mut has_taken_all) = (vec![&events[..]], withheld.is_empty());

@@ -69,14 +69,20 @@ pub(crate) async fn invite(
         check_quota(store, &user, &room, &origin, size)?;
         check_takes_invites(store, &user)?;
         rates.invite_of(&user, &origin, is_stranger)?;
-        Ok(store.membership(&user, &room)?.map(|record| record.membership))
+        // In this order, since a leave is noted as unheard before it is recorded.
+        Ok((store.membership(&user, &room)?, store.has_unheard_leave(&room, &user)?))
     };
-    let present = store.read(check).await?;
+    let (record, is_unheard) = store.read(check).await?;
+    let present = record.as_ref().map(|record| record.membership);
     let event = event.countersign(&identity)?.verify(&verifier, &way).await?;
     // An outsider's invite replaces nothing that the room has. If it is true, the room will get it,
     // unless we are out by then. So it is kept beside a join.
     if !is_outsiders || matches!(present, None | Some(Membership::Leave | Membership::Join)) {
-        let is_news = |present: Option<&_>| !present.is_some_and(|it| loses_to(&event, it));
+        // A leave that the room may lack beats nothing, and is not sent again after an invite.
+        let winner = record.filter(|it| !is_unheard && loses_to(&event, it));
+        let is_news = |present: Option<&MembershipRecord>| {
+            winner.zip(present).is_none_or(|(winner, it)| winner.event_id != it.event_id)
+        };
         rooms
             .record_outside_if(is_news, &event, preview, Vec::new())
             .await

@@ -91,6 +91,11 @@ fixed! { blank_copies:
     an_honest_newcomer_blanks_no_message_on_synapse,
 }
 
+known_issues! { withheld_copies:
+    a_newcomers_first_message_reaches_a_synapse_that_missed_an_earlier_one
+        => "Sam's sync lacks",
+}
+
 fixed! { lost_targets:
     a_redaction_during_an_absence_is_applied_through_synapse,
     a_redacted_redaction_is_applied_after_an_outage,
@@ -347,6 +352,7 @@ fixed! { invites:
     a_ban_ends_the_invite_that_it_crosses,
     a_declined_invite_does_not_come_back,
     an_invite_that_crosses_a_withdrawn_knock_is_usable_or_gone,
+    an_invite_is_shown_if_the_leave_that_it_crossed_is_lost,
     an_invite_comes_back_if_its_kick_loses,
     a_ban_ends_two_invites_that_crossed,
     a_rejection_outlasts_a_member_that_has_yet_to_hear_of_the_invite,
