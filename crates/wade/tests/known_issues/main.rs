@@ -96,6 +96,11 @@ known_issues! { withheld_copies:
         => "Sam's sync lacks",
 }
 
+known_issues! { crossed_visits:
+    a_short_visit_shows_no_message_that_was_redacted_before_it
+        => "Carol first joined after the redaction",
+}
+
 fixed! { lost_targets:
     a_redaction_during_an_absence_is_applied_through_synapse,
     a_redacted_redaction_is_applied_after_an_outage,
@@ -120,9 +125,17 @@ fixed! { ledgers:
     a_restore_does_not_prolong_a_retired_key,
     a_second_restore_revives_no_session_from_before_a_new_password,
     a_restore_revives_no_session_that_ended_before_a_takeover,
+    a_lost_deactivation_that_was_undone_takes_nothing_newer,
+}
+
+fixed! { starting:
+    a_start_that_fails_on_postgresql_ends_and_says_why,
+    a_certificate_with_latin_1_before_it_is_read,
 }
 
 known_issues! { restores:
+    a_lost_deactivation_that_was_undone_takes_what_an_old_session_saved
+        => "the newer key backup gives 404",
     a_room_that_was_left_after_the_backup_stays_left_among_plain_peers
         => "Alice is joined again at home",
 }
@@ -133,6 +146,7 @@ known_issues! { everyday_use:
 }
 
 fixed! { as_root:
+    an_unsigned_transaction_does_not_fill_the_data_folder,
     lost_commits_are_noticed_after_restored_was_run_as_root,
     a_restart_on_a_full_disk_gives_no_bare_io_error,
     reading_goes_on_if_a_token_is_due_on_a_full_disk,
@@ -151,6 +165,7 @@ fixed! { disks:
     after_an_empty_disk_a_message_brings_us_back_and_typing_does_not,
     an_old_data_folder_signs_nothing_while_no_peer_answers,
     the_ledger_brings_us_back_to_a_silent_room,
+    a_message_after_a_restore_reaches_a_synapse_that_joined_after_the_backup,
     peers_learn_that_a_device_was_lost_with_a_disk,
     a_restored_server_asks_a_failed_peer_again_before_it_signs,
     a_message_after_an_empty_disk_follows_its_senders_last,
@@ -399,6 +414,11 @@ fixed! { clients:
 known_issues! { catching_up:
     two_bad_items_hold_up_nothing_after_a_bridges_outage
         => "the bridge lacks three good messages",
+}
+
+known_issues! { filters:
+    a_filtered_bot_gets_the_messages_before_a_change_that_it_undid
+        => "the timeline lacks the command",
 }
 
 fixed! { bridges:
