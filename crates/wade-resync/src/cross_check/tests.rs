@@ -307,3 +307,15 @@ fn the_witnesses_are_heard_again_on_a_word_that_replaces_a_state_which_they_had_
 
     assert_eq!(names(&room.run(DAY, |name| name == "honest")), ["honest"]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a ninth dispute is dropped")]
+fn every_witness_that_disputes_our_state_is_heard() {
+    let heard_of = |witnesses: usize| {
+        let mut room = Room::new(&[], Vec::new());
+        (0..witnesses).for_each(|it| room.machine.dispute(wade(&format!("mod{it}"), Vouched)));
+        room.run(DAY, |_| true).len()
+    };
+    assert_eq!(heard_of(8), 8);
+    assert_eq!(heard_of(9), 9, "known issue: a ninth dispute is dropped");
+}

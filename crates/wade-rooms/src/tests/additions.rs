@@ -1,11 +1,12 @@
 //! What peers have added to a supplied state is undone only once they have all taken it back.
 
 use ruma::OwnedEventId;
+use serde_json::json;
 use wade_graph::{EventHash, EventIndex};
 
 use super::{
     latecomers::{ada_joins, chatter, room},
-    model::{FOUNDER, Model, topic},
+    model::{FOUNDER, Model, draft, topic},
     server::Server,
 };
 use crate::StateIds;
@@ -82,4 +83,33 @@ fn an_addition_stays_while_a_second_server_tells_it_there_or_at_a_descendant() {
         assert_eq!(scene.hear("one", 0), Some(1));
         assert_eq!(scene.hear("other", 0), Some(0));
     }
+}
+
+/// Whether the state is the true one after `one` has added `count` entries, and then told it without them.
+fn takes_back(count: usize) -> bool {
+    let mut scene = Scene::new();
+    assert_eq!(scene.hear("one", 0), Some(0));
+    let Scene { server, model, at, .. } = &mut scene;
+    let supplied = |server: &Server, at| server.view().meta(at).unwrap().supplied_state.unwrap();
+    let (old, fork) = (supplied(server, *at), model.heads());
+    let truth = server.whole(model, old);
+    let note = |key: usize| draft(FOUNDER, "org.example.note", Some(&key.to_string()), json!({}));
+    let added = Vec::from_iter((0..count).map(|key| model.add_after(note(key), &fork, &[])));
+    let mut mistake = truth.clone();
+    mistake.extend(model.oracle.state_of(added));
+    let new = server.make_state(model, &mistake);
+    assert!(server.engine.replace_supplied_state(*at, old, new).unwrap());
+    server.engine.record_additions(*at, "one".try_into().unwrap(), old, new).unwrap();
+    server.run();
+
+    scene.hear("one", 0);
+
+    scene.server.whole(&scene.model, supplied(&scene.server, scene.at)) == truth
+}
+
+#[test]
+#[should_panic(expected = "known issue: an addition cannot be taken back")]
+fn a_server_takes_back_all_its_additions_however_many() {
+    assert!(takes_back(10));
+    assert!(takes_back(1025), "known issue: an addition cannot be taken back");
 }

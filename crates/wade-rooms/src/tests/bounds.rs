@@ -5,7 +5,7 @@ use serde_json::json;
 use wade_graph::EventHash;
 
 use crate::{
-    Display, History,
+    Cut, Display, History, Links,
     tests::{
         latecomers::{MALLORY, ada_joins, follow, room},
         model::{FOUNDER, Model, draft, member, message},
@@ -140,4 +140,38 @@ fn a_server_is_told_that_its_join_has_lost_however_long_ago_the_room_was_closed(
     assert!(tells_of_a_lost_join_so_long_after_the_closing(3));
     let tells = tells_of_a_lost_join_so_long_after_the_closing(300);
     assert!(tells);
+}
+
+/// Pages back from the message in which `width` branches have merged.
+fn branches_missing_from_an_excerpt(width: usize) -> usize {
+    let (mut server, mut model, _) = under_full_state();
+    let (fork, start) = (model.heads(), model.order.len());
+    let mut say_after = |parents: &[_]| model.add_after(message(FOUNDER, "Hello"), parents, &[]);
+    let mut missing = Vec::from_iter((0..width).map(|_| say_after(&fork)));
+    let mut heads = missing.clone();
+    while heads.len() > 1 {
+        heads = heads.chunks(10).map(&mut say_after).collect();
+    }
+    follow(&mut server, &model, start);
+
+    let mut cut = Cut(heads.into_iter().collect());
+    loop {
+        let page = server.view().excerpt_before(&cut, &Links::new(), 10).unwrap();
+        if page.events.is_empty() {
+            return missing.len();
+        }
+        missing.retain(|id| page.events.iter().all(|event| event.id() != id));
+        cut = page.end;
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a wide excerpt loses branches")]
+fn the_pages_of_an_excerpt_have_every_branch_however_wide_it_is() {
+    assert_eq!(branches_missing_from_an_excerpt(20), 0);
+    assert_eq!(
+        branches_missing_from_an_excerpt(520),
+        0,
+        "known issue: a wide excerpt loses branches"
+    );
 }

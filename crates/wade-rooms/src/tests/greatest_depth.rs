@@ -178,3 +178,25 @@ fn events_and_the_boundary_leave_with_the_depth_that_they_state() {
     assert_eq!(sent["depth"], GREATEST_DEPTH);
     assert_eq!(serde_json::from_value::<JoinBoundary>(sent).unwrap().depth, boundary.depth);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a postdated ancestor of our join is news")]
+fn a_postdated_ancestor_of_our_join_is_no_news_though_its_parent_never_comes() {
+    let mut model = room();
+    model.add_at_depth(message(MALLORY, "Deep"), GREATEST_DEPTH);
+    model.clock += 10_000;
+    let postdated = model.add(message(FOUNDER, "1"));
+    model.clock -= 10_000;
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let next = model.add(message(FOUNDER, "2"));
+    server.push(&model, &next);
+
+    server.push(&model, &postdated);
+    server.supply_state(&model, &postdated);
+
+    let live = server.shown(Display::Live);
+    assert!(live.contains(&next));
+    assert!(!live.contains(&postdated), "known issue: a postdated ancestor of our join is news");
+}

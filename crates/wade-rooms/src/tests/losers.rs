@@ -176,3 +176,33 @@ fn a_change_is_no_loser_to_the_demotion_that_follows_it_though_a_member_adds_an_
         assert_eq!(kept, told, "{version:?}");
     }
 }
+
+fn drops_a_loser_behind_later_states(count: u64) -> bool {
+    let mut race = Race::new(RoomVersion::V11);
+    let (truth, lie) = (race.state_with(&[]), race.state_with(&[&race.promotion, &race.ban]));
+    let scene = &mut race.scene;
+    let fork = [scene.model.order[scene.model.number(&race.promotion) - 1].clone()];
+    assert!(scene.server.is_told_state(&scene.model, &race.bait, &lie, "rogue"));
+    for _ in 0..count {
+        let later = scene.bait(&fork, 100, 10_000);
+        scene.server.push(&scene.model, &later);
+        assert!(scene.server.is_told_state(&scene.model, &later, &truth, "rogue"));
+    }
+
+    scene.server.push(&scene.model, &race.ban);
+
+    let view = scene.server.view();
+    let bait = view.find(&race.bait).unwrap().unwrap();
+    let told = view.meta(bait.index).unwrap().supplied_state.unwrap();
+    scene.server.whole(&scene.model, told).values().all(|id| *id != race.promotion)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a loser stays in an older told state")]
+fn a_member_keeps_no_loser_by_telling_many_more_states_before_its_winner_reaches_us() {
+    assert!(drops_a_loser_behind_later_states(8));
+    assert!(
+        drops_a_loser_behind_later_states(16),
+        "known issue: a loser stays in an older told state"
+    );
+}

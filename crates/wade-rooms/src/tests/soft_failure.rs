@@ -331,3 +331,34 @@ fn a_reauthorization_that_only_withdraws_does_not_have_unread_messages_counted_a
     assert!(!server.shown(Display::Quiet).contains(&last));
     assert_eq!(revisions.len(), 1);
 }
+
+/// Bob has left. He comes back through a server that lags behind, changes his name, and speaks.
+fn is_shown_behind_uncounted_joins(joins: usize) -> bool {
+    let mut model = room();
+    model.add(member(BOB, BOB, "join"));
+    let mut last = model.add(member(BOB, BOB, "leave"));
+    (0..6).for_each(|_| chatter(&mut model));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let start = model.order.len();
+    for name in 0..joins {
+        let content = json!({"membership": "join", "displayname": name.to_string()});
+        last = model.add_after(draft(BOB, "m.room.member", Some(BOB), content), &[last], &[]);
+    }
+    let hello = model.add_after(message(BOB, "Hello"), &[last], &[]);
+
+    follow(&mut server, &model, start);
+    server.resync(&model);
+
+    server.shown(Display::Quiet).contains(&hello)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a long line of auth events hides a message")]
+fn a_message_is_shown_however_many_member_events_of_its_sender_our_state_lacks() {
+    assert!(is_shown_behind_uncounted_joins(20));
+    assert!(
+        is_shown_behind_uncounted_joins(40),
+        "known issue: a long line of auth events hides a message"
+    );
+}

@@ -296,3 +296,32 @@ async fn unlock_ada(server: &Server) -> Value {
         .await
         .ok()
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an import ends a device's older token")]
+async fn both_tokens_of_a_device_work_after_an_import() {
+    let change = "INSERT INTO access_tokens (id, user_id, device_id, token, used)
+                  SELECT id + 1, user_id, device_id, 'syt_newer', 1 FROM access_tokens";
+    let world = World::new();
+    let server = after_synapse(&world, &world.folder("synapse"), change).await;
+
+    let [older, newer] = [ADAS_TOKEN, "syt_newer"].map(|it| server.client().with_token(it));
+    newer.get("/account/whoami").await.ok();
+    let status = older.get("/account/whoami").await.status;
+    assert_eq!(status, 200, "known issue: an import ends a device's older token");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an import drops a delayed invite")]
+async fn a_delayed_invite_is_imported() {
+    let change = format!(
+        r#"INSERT INTO delayed_events (delay_id, user_localpart, delay, send_ts, room_id, event_type, state_key, content)
+        VALUES ('syd_invite', 'ada', 5, 9000000000000, '{ROOM}', 'm.room.member', '@cy:{NAME}', '{{"membership":"invite"}}')"#
+    );
+    let world = World::new();
+    let server = after_synapse(&world, &world.folder("synapse"), &change).await;
+
+    let path = "/_matrix/client/unstable/org.matrix.msc4140/delayed_events/syd_invite";
+    let status = server.client().with_token(ADAS_TOKEN).get(path).await.status;
+    assert_eq!(status, 200, "known issue: an import drops a delayed invite");
+}

@@ -532,3 +532,19 @@ fn a_removed_server_that_all_refuse_soon_asks_seldom_until_it_is_back() {
     story.gaps.expect_refusals(false);
     assert!(requests_in(&mut story, 120) >= 100);
 }
+
+#[test]
+#[should_panic(expected = "known issue: the search for a lost parent never slows down")]
+fn a_parent_that_has_been_lost_for_a_day_is_asked_for_less_often_than_at_first() {
+    let mut story = Story::in_a_big_room();
+    story.want("parent", NeededAs::Parent, "child");
+    let mut requests_in = |hours: u64| {
+        let effects = story.frustrate(Duration::from_secs(hours * 3600), || Outcome::Refused);
+        effects.iter().filter(|it| matches!(it, Effect::Ask(_))).count()
+    };
+
+    let [_, early, _, late] = [1, 1, 22, 1].map(&mut requests_in);
+
+    assert!(early > 0);
+    assert!(late <= early / 2, "known issue: the search for a lost parent never slows down");
+}

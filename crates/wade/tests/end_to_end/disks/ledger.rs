@@ -137,3 +137,60 @@ async fn the_ledger_is_in_the_data_folder_if_it_cannot_be_beside_it() {
     server.start().await;
     ada.get("/account/whoami").await.refused(401, "M_UNKNOWN_TOKEN");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a restore undoes a purge")]
+async fn a_room_that_was_purged_after_the_backup_stays_purged() {
+    let world = World::on_sqlite();
+    let mut server = world.wade().await;
+    let ada = server.user("ada").await;
+    let room = ada.create_public_room().await;
+    let said = ada.say(&room, "Unlawful").await;
+    let backup = back_up(&world, &server);
+    assert!(server.command("rooms").args(["purge", &room]).output().unwrap().status.success());
+    assert_ne!(ada.event(&room, &said).await.status, 200);
+
+    restore(&mut server, &backup);
+    server.start().await;
+
+    assert_ne!(ada.event(&room, &said).await.status, 200, "known issue: a restore undoes a purge");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a restore undoes a redaction")]
+async fn a_message_that_was_redacted_after_the_backup_stays_so_without_a_peer() {
+    let world = World::on_sqlite();
+    let mut server = world.wade().await;
+    let ada = server.user("ada").await;
+    let room = ada.create_public_room().await;
+    let said = ada.say(&room, "Secret").await;
+    let backup = back_up(&world, &server);
+    ada.put(&format!("/rooms/{room}/redact/{said}/1"), json!({})).await.ok();
+    assert_eq!(ada.event(&room, &said).await.ok()["content"], json!({}));
+
+    restore(&mut server, &backup);
+    server.start().await;
+
+    let shown = ada.event(&room, &said).await.ok();
+    assert_eq!(shown["content"], json!({}), "known issue: a restore undoes a redaction");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a restore repeats a to-device message")]
+async fn a_to_device_message_that_was_acknowledged_after_the_backup_does_not_come_again() {
+    let world = World::on_sqlite();
+    let mut server = world.wade().await;
+    let ada = server.user("ada").await;
+    let messages = json!({ "messages": { &ada.id: { "*": {} } } });
+    ada.put("/sendToDevice/org.example.key/1", messages).await.ok();
+    let backup = back_up(&world, &server);
+    let has_it = |sync: &Value| sync["to_device"]["events"].get(0).is_some();
+    let first = ada.sync(None).await;
+    ada.get(&format!("/sync?since={}", first["next_batch"].as_str().unwrap())).await.ok();
+    assert!(has_it(&first) && !has_it(&ada.sync(None).await));
+
+    restore(&mut server, &backup);
+    server.start().await;
+
+    assert!(!has_it(&ada.sync(None).await), "known issue: a restore repeats a to-device message");
+}

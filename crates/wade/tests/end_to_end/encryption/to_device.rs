@@ -487,3 +487,21 @@ async fn a_transaction_that_is_too_large_for_memory_is_delivered_once_and_in_ord
 
     assert_eq!(drained(&bob).await, ["first", "large", odd, "last"]);
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a huge EDU is dropped")]
+async fn a_key_is_delivered_though_its_edu_has_over_24_mib_for_other_devices() {
+    let world = World::new();
+    let (server, bob, peer) = with_a_member(&world).await;
+    for (id, others) in [("small", 1), ("huge", 450)] {
+        let mut devices = json!({ &bob.device_id: padded(id, 0) });
+        (0..others).for_each(|number| devices[format!("GONE{number}")] = padded("", 60_000));
+
+        let edu = direct(&peer, "ada", id, json!({ &bob.id: devices }));
+        push_all(&peer, &server, &[edu]).await.ok();
+    }
+
+    let received = drained(&bob).await;
+    assert_eq!(received[0], "small");
+    assert_eq!(received, ["small", "huge"], "known issue: a huge EDU is dropped");
+}

@@ -151,7 +151,7 @@ impl Gate {
         self.proxy.forbidden.send_replace(patterns.iter().map(|&it| it.to_owned()).collect());
     }
 
-    /// The requests that are being held.
+    /// The requests that are being held, or whose answers are.
     pub(crate) fn waiting(&self) -> Vec<Arc<String>> {
         self.proxy.waiting.borrow().iter().filter_map(Weak::upgrade).collect()
     }
@@ -250,6 +250,8 @@ impl Proxy {
         }
         if self.to_delay.borrow().as_ref().is_some_and(|pattern| line.contains(pattern)) {
             let answer = sender.send_request(request).await?;
+            let waiter = Arc::new(line);
+            self.waiting.send_modify(|waiting| waiting.push(Arc::downgrade(&waiter)));
             self.to_delay.subscribe().wait_for(Option::is_none).await?;
             return Ok(answer.map(Either::Left));
         }

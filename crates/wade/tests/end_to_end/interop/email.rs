@@ -177,3 +177,21 @@ async fn a_change_of_password_ends_the_link_that_would_add_a_thiefs_address() {
 
     post(&scene.link().await, &[]).await.refused(403, "expired");
 }
+
+#[tokio::test]
+#[ignore = "run by `cargo xtask interop`"]
+#[should_panic(expected = "known issue: a restart ends a link")]
+async fn a_link_in_an_email_outlasts_a_restart() {
+    let mut scene = Scene::new().await;
+    let sid = scene.ask("3pid", ADDRESS, 1).await.text("sid");
+    let link = scene.link().await;
+
+    scene.server.crash_and_restart().await;
+
+    post(&link, &[]).await;
+    assert_eq!(
+        add(&scene.ada, &sid, PASSWORD).await.status,
+        200,
+        "known issue: a restart ends a link"
+    );
+}

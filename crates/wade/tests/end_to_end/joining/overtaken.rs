@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde_json::json;
 use tokio::time::timeout;
 
-use super::{has_membership, public_room};
+use super::{converge, has_membership, promote, public_room};
 use crate::harness::{Server, Speaks, User, World, escape, eventually};
 
 async fn knockable_room(hub: &Server) -> (User, String) {
@@ -312,4 +312,59 @@ async fn a_join_whose_answer_we_reject_is_not_signed_anew_when_it_is_repeated() 
         joins[0] == joins[1],
         "known issue: each join whose answer we reject shows in the room"
     );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an invite that has lost is still shown")]
+async fn an_invite_that_loses_to_its_senders_ban_ends_though_we_are_not_in_the_room() {
+    let world = World::new();
+    let ((hub, hubs_gate), (other, others_gate), home) =
+        tokio::join!(world.gated_wade(), world.gated_wade(), world.wade());
+    let ((ada, room), mal, bob) =
+        tokio::join!(public_room(&hub), other.user("mal"), home.user("bob"));
+    promote(&ada, &room, &mal.id).await;
+    mal.join(&room, hub.name()).await;
+    converge(&mal, &ada, &room).await;
+    hubs_gate.shut_out(other.name());
+    others_gate.shut_out(hub.name());
+    mal.act(&room, "invite", &bob).await.ok();
+    assert_eq!(section(&bob, &room).await, Some("invite"));
+    ada.act(&room, "ban", &mal).await.ok();
+
+    [&hubs_gate, &others_gate].into_iter().for_each(|gate| gate.release());
+
+    let is_out = async |user: &User| section(user, &room).await.is_none().then_some(());
+    eventually("the inviter is out", async || is_out(&mal).await).await;
+    ada.content(&room, &format!("m.room.member/{}", bob.id)).await.refused(404, "M_NOT_FOUND");
+    let ended = eventually("the invite has ended", async || is_out(&bob).await);
+    timeout(Duration::from_secs(5), ended)
+        .await
+        .expect("known issue: an invite that has lost is still shown");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the room has a knock that its user is not shown")]
+async fn a_repeated_knock_that_crosses_a_leave_is_shown_as_the_room_has_it() {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated_wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(knockable_room(&hub), home.user("bob"));
+    assert!(knocks(&bob, &room, hub.name()).await);
+    is_shown_a_knock(&bob, &room).await;
+    gate.hold_answers("/make_knock/");
+
+    tokio::join!(knocks(&bob, &room, hub.name()), async {
+        let is_made = async || gate.waiting().into_iter().find(|it| it.contains("/make_knock/"));
+        eventually("the template is made", is_made).await;
+        bob.leave(&room).await;
+        has_membership(&ada, &room, &bob, "leave").await;
+        gate.release();
+    });
+
+    let agree = async || {
+        let member = ada.content(&room, &format!("m.room.member/{}", bob.id)).await;
+        (section(&bob, &room).await.unwrap_or("leave") == member.text("membership")).then_some(())
+    };
+    timeout(Duration::from_secs(3), eventually("both agree", agree))
+        .await
+        .expect("known issue: the room has a knock that its user is not shown");
 }

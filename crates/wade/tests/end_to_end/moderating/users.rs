@@ -237,3 +237,30 @@ async fn no_account_is_created_unless_the_server_has_said_that_there_is_none() {
 
     assert!(complaint.contains("No database"), "{complaint}");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a restart ends a job of redactions")]
+async fn a_job_that_redacts_a_user_goes_on_after_a_restart() {
+    let world = World::new();
+    let (mut home, (hub, gate)) = tokio::join!(world.wade(), world.gated_wade());
+    let (ada, mal) = (super::admin(&home, "ada").await, hub.user("mal").await);
+    let room = mal.create_public_room().await;
+    mal.set_state(&room, "m.room.power_levels", json!({ "users": { &ada.id: 50 } })).await;
+    for _ in 0..30 {
+        mal.say(&room, "Spam").await;
+    }
+    gate.hold("/backfill/");
+    ada.join(&room, hub.name()).await;
+    let start = format!("/_synapse/admin/v1/user/{}/redact", mal.id);
+    let job = ada.post(&start, json!({ "rooms": [] })).await.text("redact_id");
+    let progress = async || ada.get(&format!("/_synapse/admin/v1/user/redact_status/{job}")).await;
+    assert_eq!(progress().await.text("status"), "active");
+
+    home.crash_and_restart().await;
+    gate.release();
+
+    assert_ne!(progress().await.status, 404, "known issue: a restart ends a job of redactions");
+    let is_done = async || (progress().await.text("status") == "complete").then_some(());
+    eventually("the job is done", is_done).await;
+    assert!(ada.history(&room).await.is_empty());
+}

@@ -262,3 +262,36 @@ async fn a_redaction_that_a_filter_hides_still_lowers_the_counts() {
     let sync = bob.get(&format!("/sync?since={since}&filter={filter}")).await.ok();
     assert_eq!(sync["rooms"]["join"][room]["unread_notifications"]["highlight_count"], 0);
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: encrypted signalling marks a room as read")]
+async fn a_calls_encrypted_signalling_marks_no_mention_as_read() {
+    let scene @ Scene { room, bob, .. } = &Scene::new().await;
+    bob.send(room, "org.matrix.msc4143.rtc.member", json!({ "call_id": "" })).await;
+    scene.mention().await;
+    assert_eq!(unread(bob, room).await, [1, 1]);
+
+    let keys = json!({ "algorithm": "m.megolm.v1.aes-sha2", "ciphertext": "The call's next keys" });
+    bob.send(room, "m.room.encrypted", keys).await;
+
+    assert_eq!(
+        unread(bob, room).await,
+        [1, 1],
+        "known issue: encrypted signalling marks a room as read"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a filtered message brings no new counts")]
+async fn a_message_that_a_filter_hides_still_raises_the_counts() {
+    let scene @ Scene { room, bob, .. } = &Scene::new().await;
+    let since = bob.token_now().await;
+    scene.mention().await;
+    assert_eq!(unread(bob, room).await, [1, 1]);
+
+    let filter = escape(r#"{"room":{"timeline":{"not_types":["m.room.message"]}}}"#);
+    let sync = bob.get(&format!("/sync?since={since}&filter={filter}")).await.ok();
+
+    let told = &sync["rooms"]["join"][room]["unread_notifications"];
+    assert_eq!(told["highlight_count"], 1, "known issue: a filtered message brings no new counts");
+}

@@ -1,6 +1,9 @@
 //! Old room versions, and replacing a room by a newer one.
 
+use std::time::Duration;
+
 use serde_json::{Value, json};
+use tokio::time::timeout;
 use wade_store::{Database, Sqlite};
 
 use crate::harness::{Server, User, World, escape, eventually, texts};
@@ -274,4 +277,27 @@ async fn settings_follow_a_join_though_the_server_crashed_before_it_copied_them(
 
     let has_followed = async || bob.get(&tags(&new)).await.ok()["tags"].get("m.favourite").cloned();
     eventually("the tag has followed", has_followed).await;
+}
+
+/// The fault leaves the disk as a crash would that came between the creation and the copying.
+#[tokio::test]
+#[should_panic(expected = "known issue: a crash in createRoom leaves settings behind")]
+async fn settings_follow_into_a_room_that_is_created_with_a_predecessor_despite_a_crash() {
+    let mut hub = World::on_sqlite().wade().await;
+    let ada = hub.user("ada").await;
+    let old = ada.create_public_room().await;
+    let tags = |room: &str| format!("/user/{}/rooms/{room}/tags", ada.id);
+    ada.put(&format!("{}/m.favourite", tags(&old)), json!({})).await.ok();
+    restart_after(&mut hub, FAULT_ON_TAGS).await;
+    let options = json!({ "creation_content": { "predecessor": { "room_id": old } } });
+    let failure = ada.post("/createRoom", options).await;
+    assert_ne!(failure.status, 200);
+    let new = failure.body["room_id"].as_str().unwrap();
+
+    restart_after(&mut hub, "DROP TRIGGER fault").await;
+
+    let has_followed = async || ada.get(&tags(new)).await.ok()["tags"].get("m.favourite").cloned();
+    let followed =
+        timeout(Duration::from_secs(3), eventually("the tag has followed", has_followed));
+    followed.await.expect("known issue: a crash in createRoom leaves settings behind");
 }
