@@ -12,6 +12,7 @@ The outcomes are model-labelled, and each file says what its fix leaves. The old
 | [A claim of an odd type stops a sign-on](bugs/a-claim-of-an-odd-type-stops-a-sign-on.md) | fixed in part |
 | [A device list passed for the end of a bridge's outage](bugs/a-device-list-passed-for-the-end-of-a-bridges-outage.md) | fixed in part |
 | [A failover was taken for another restore](bugs/a-failover-was-taken-for-another-restore.md) | fixed in part |
+| [A false state gave out a message that it rejected (fixed in part)](bugs/a-false-state-gave-out-what-it-rejected.md) | fixed in part |
 | [A huge transaction blocked a Synapse's queue for good](bugs/a-huge-transaction-blocked-a-queue-for-good.md) | fixed in part |
 | [A join that had lost long ago was not told of](bugs/a-join-that-lost-long-ago-was-not-told-of.md) | fixed in part |
 | [A join that was lost with its only witness left its user joined at home](bugs/a-join-lost-with-its-only-witness.md) | fixed in part |
@@ -43,6 +44,7 @@ The outcomes are model-labelled, and each file says what its fix leaves. The old
 | [A told state kept what the history rejects](bugs/a-told-state-kept-what-the-history-rejects.md) | fixed in part |
 | [A true fork behind a lost parent was set aside](bugs/a-true-fork-was-set-aside.md) | fixed in part |
 | [A wide history lost branches](bugs/a-wide-history-lost-branches.md) | fixed in part |
+| [A withheld copy kept a newcomer unheard](bugs/a-withheld-copy-kept-a-newcomer-unheard.md) | fixed in part |
 | [An event overtook others during a retry](bugs/an-event-overtook-others-during-a-retry.md) | fixed in part |
 | [An import kept a hole in a side branch for good](bugs/an-import-kept-a-hole-in-a-side-branch.md) | fixed in part |
 | [An invite outlasted its end](bugs/an-invite-outlasted-its-end.md) | fixed in part |
@@ -137,6 +139,7 @@ The outcomes are model-labelled, and each file says what its fix leaves. The old
 | [A long profile could not be fetched](bugs/a-long-profile-could-not-be-fetched.md) | fixed |
 | [A lost connection ended a purge](bugs/a-lost-connection-ended-a-purge.md) | fixed |
 | [A lost event that the resident got late was not followed](bugs/a-lost-event-that-the-resident-got-late-was-not-followed.md) | fixed |
+| [A lost leave hid an invite](bugs/a-lost-leave-hid-an-invite.md) | fixed |
 | [A mention beside much JSON did not count](bugs/a-mention-beside-much-json-did-not-count.md) | fixed |
 | [A message beside a join that lost stayed unreadable](bugs/a-message-beside-a-lost-join-stayed-unreadable.md) | fixed |
 | [A mute that had lost long ago hid a message](bugs/a-mute-that-lost-long-ago-hid-a-message.md) | fixed |
@@ -352,3 +355,14 @@ The later fixes, in the same way:
 | peak memory | 178, 181, 180 MiB | 185, 186, 187 MiB |
 
 Only the 6 MiB stand out from the spread. The 3.02 s broke `join`.
+
+| | `cb561e70` | `50afa943` |
+|---|---|---|
+| `lone-join`: time to speak | 1.58, 1.59, 1.58 s | 1.46, 1.37, 1.62 s |
+| time to converse | 2.73, 2.55, 2.33 s | 2.48, 2.56, 2.90 s |
+| full state | 23.7, 24.6, 22.8 s | 25.0, 21.1, 22.3 s |
+| the newcomer's peak memory until then | 283, 277, 279 MiB | 285, 287, 285 MiB |
+| `falls-behind`: time to return | 7.66, 7.92, 7.37 s | 7.96, 7.78, 7.20 s |
+| peak memory | 185, 189, 182 MiB | 189, 190, 185 MiB |
+
+Here only the newcomer's 6 MiB stand out, and no run broke a promise.
