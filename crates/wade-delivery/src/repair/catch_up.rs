@@ -33,7 +33,9 @@ use wade_rooms::{CatchingUp, Error, Result, Room, Rooms, Status};
 use wade_store::Store;
 use wade_tasks::{Backoff, spawn};
 
-use super::{Shared, driver::peers_of, machine::Peers, round::Round};
+use super::{
+    Shared, driver::peers_of, machine::Peers, old_branches::WalkFromOurJoin, round::Round,
+};
 
 /// How many peers are asked after any start, and how many by a room that knows that it is behind.
 const ASKED: usize = 16;
@@ -76,7 +78,7 @@ enum Occasion {
     Start,
     /// The room knows that it is behind.
     Loss,
-    /// And has asked before, so a peer that merely lagged has had time.
+    /// And has asked before.
     LossAgain,
 }
 
@@ -260,7 +262,7 @@ impl CatchUp {
             (round, answer, asked.elapsed(), asked.elapsed() > time / 2)
         };
         let (places, witnesses) = (&Semaphore::new(FETCHES_AT_ONCE), &Witnesses::of(room).await?);
-        let seen_all = &Notify::new();
+        let (seen_all, traced) = (&Notify::new(), &WalkFromOurJoin::default());
         let has_seen_all = seen_all.notified().shared();
         let fetch = async |round: Round, answer: heads::Response, took: Duration| {
             // A peer that was slow to name its heads is as slow to serve them.
@@ -271,7 +273,7 @@ impl CatchUp {
                     true => None,
                     false => places.acquire().await.ok(),
                 };
-                fetch_heads(&round, &answer.heads, occasion, timeout, seen_all).await
+                fetch_heads(&round, &answer.heads, occasion, timeout, seen_all, traced).await
             };
             // Whatever another has shown or said, this one has its time, since it may have more.
             let has_ours = answer.lacks_own_events == Some(true);
@@ -420,6 +422,7 @@ async fn fetch_heads(
     occasion: Occasion,
     timeout: Duration,
     seen_all: &Notify,
+    traced: &WalkFromOurJoin,
 ) -> bool {
     let fetch = async || -> Result<bool, Failure> {
         let news = time::timeout(FETCH_TIMEOUT, round.catch_up_with(heads, timeout, seen_all));
@@ -428,11 +431,11 @@ async fn fetch_heads(
             return Ok(is_level);
         }
         let old = round.older_than_our_join(heads).await?;
-        if old.is_empty() || occasion == Occasion::Loss {
-            return Ok(is_level && old.is_empty());
+        if old.is_empty() {
+            return Ok(is_level);
         }
         let has_the_rest = round.lacking(heads).await?.iter().all(|head| old.contains(head));
-        round.recover_own_event_behind(old).await?;
+        round.recover_own_event_behind(old, traced).await?;
         Ok(has_the_rest)
     };
     loop {

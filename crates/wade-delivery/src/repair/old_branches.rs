@@ -7,7 +7,10 @@ use std::{
 };
 
 use ruma::{EventId, OwnedEventId};
-use tokio::{sync::watch, time};
+use tokio::{
+    sync::{Mutex, watch},
+    time,
+};
 use wade_graph::{Graph, Pdu};
 use wade_resync::{
     failure::Result,
@@ -21,6 +24,11 @@ use super::round::Round;
 const MOST_FETCHED: usize = 8;
 /// To recover an event takes seconds, so it is worth this long to find that there is no need.
 const TIME_TO_TRACE: Duration = Duration::from_millis(1500);
+
+/// The walk back from our join in the resident's graph. Most peers' old branches lead to the same event
+/// of ours, and a walk for each would fill the resident's link while a user waits.
+#[derive(Default)]
+pub(super) struct WalkFromOurJoin(Mutex<Option<Walk>>);
 
 impl Round {
     /// Those of `heads` that seem older than our join, and are not its parents.
@@ -53,7 +61,11 @@ impl Round {
     }
 
     /// Gives the room our latest event among those ancestors of `heads` that our join lacks.
-    pub(super) async fn recover_own_event_behind(&self, heads: Vec<OwnedEventId>) -> Result<()> {
+    pub(super) async fn recover_own_event_behind(
+        &self,
+        heads: Vec<OwnedEventId>,
+        traced: &WalkFromOurJoin,
+    ) -> Result<()> {
         let (peer, mut branch) = (self.source(&self.peer), Walk::back_from(heads));
         let mut ours = Walk::back_from(self.room.read(parents_of_our_join).await?);
         let ((progress, mut reached), is_unanswered) =
@@ -88,18 +100,20 @@ impl Round {
         };
         let Some(event) = found? else { return Ok(()) };
         // That the resident has it is not enough, since it may have come after that named its heads.
-        if self.is_behind_our_join(&event).await? {
+        if self.is_behind_our_join(&event, traced).await? {
             return Ok(());
         }
         Ok(self.room.recover_own_event(event, self.peer.clone()).await?)
     }
 
     /// Whether the resident soon shows that our join descends from `event`. The peer then merely lags.
-    async fn is_behind_our_join(&self, event: &Pdu) -> Result<bool> {
+    async fn is_behind_our_join(&self, event: &Pdu, traced: &WalkFromOurJoin) -> Result<bool> {
         let Some(resident) = self.room.status().via.first().cloned() else { return Ok(false) };
-        let mut ours = Walk::back_from(self.room.read(parents_of_our_join).await?);
+        let start = Walk::back_from(self.room.read(parents_of_our_join).await?);
         let (resident, event) = (self.source(&resident), Walk::at(event));
-        let answer = time::timeout(TIME_TO_TRACE, resident.leads_to(&mut ours, &event)).await;
+        let trace =
+            async { resident.leads_to(traced.0.lock().await.get_or_insert(start), &event).await };
+        let answer = time::timeout(TIME_TO_TRACE, trace).await;
         Ok(matches!(answer, Ok(Ok(true))))
     }
 
