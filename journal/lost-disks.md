@@ -207,7 +207,7 @@ If the resident has never heard of us, then an emptied server and a new one have
 ### A lost event behind others' answers
 
 We follow no branch that is older than our join, so a peer's head of that kind hid whatever of ours lay behind it, and cost 30 s of asking in vain. To cite such a head would take a witness's word, since it may be a planted fork.
-An event of our own needs nobody's, so we walk back to find one, and cite only that. Just after a join most peers name older heads, merely because they lag, so [they share the work](bugs/each-lagging-peer-had-our-join-traced-again.md).
+An event of our own needs nobody's, so we walk back to find one, and cite only that. The walk waits for the second attempt: just after a join most peers name older heads, merely because they lag.
 
 At first the walk ended after 1,000 events, and with 1,050 answers the next message did not follow the lost one. It cannot simply go on: behind a lagging peer's head lies the room's whole past, and we may never have spoken there.
 
@@ -268,4 +268,4 @@ If that head is still there, its branch is searched and our last event is recove
 
 Most of these runs shared a busy machine. A shorter pause alone only made the search more frequent. Each lagging peer's branch leads back to an old event of ours, which is nearly always an ancestor of our join.
 To show that took ten pages of twenty for each such peer, which probably outlasted the 0.6 s that we allowed. Now only the resident's own branch is traced. For any other it is enough that the resident has the event, as it already was for the rest of a branch.
-The margin was still thin: the slowest of the last five runs left about 0.1 s. [Two further changes](bugs/each-lagging-peer-had-our-join-traced-again.md) widened it.
+The margin was still thin: the slowest of the last five runs left about 0.1 s. All peers now [share one walk from our join](bugs/each-lagging-peer-had-our-join-traced-again.md), and it is thin still.

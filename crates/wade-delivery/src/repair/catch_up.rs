@@ -78,7 +78,7 @@ enum Occasion {
     Start,
     /// The room knows that it is behind.
     Loss,
-    /// And has asked before.
+    /// And has asked before, so a peer that merely lagged has had time.
     LossAgain,
 }
 
@@ -431,8 +431,8 @@ async fn fetch_heads(
             return Ok(is_level);
         }
         let old = round.older_than_our_join(heads).await?;
-        if old.is_empty() {
-            return Ok(is_level);
+        if old.is_empty() || occasion == Occasion::Loss {
+            return Ok(is_level && old.is_empty());
         }
         let has_the_rest = round.lacking(heads).await?.iter().all(|head| old.contains(head));
         round.recover_own_event_behind(old, traced).await?;
