@@ -70,9 +70,10 @@ pub(super) async fn all(world: &World, not_shown: &[&Person]) -> Result<()> {
     for &person in &active {
         room.check_state(world, record, person).await?;
     }
+    let mut withheld = Vec::new();
     for &person in &room.members {
         let timeline = Timeline::as_held(world, &person.client).await?;
-        saved::check_held(world, record, room, person, &timeline.ids()).await?;
+        withheld.extend(saved::check_held(world, record, room, person, &timeline.ids()).await?);
         // What another homeserver shows of the events that it holds is its own affair (limit 4).
         if world.home_of(person).manner != Manner::Passive {
             let reader = Reader { world, record, person, honest };
@@ -82,7 +83,7 @@ pub(super) async fn all(world: &World, not_shown: &[&Person]) -> Result<()> {
         }
     }
     for &person in &room.locked_out {
-        saved::check_held(world, record, room, person, &BTreeSet::new()).await?;
+        withheld.extend(saved::check_held(world, record, room, person, &BTreeSet::new()).await?);
     }
     for &person in &active {
         if world.has(Twist::ScrollBack) {
@@ -119,6 +120,7 @@ pub(super) async fn all(world: &World, not_shown: &[&Person]) -> Result<()> {
     a_latecomer_joins(world, record, room, world.latecomer.host, speaker).await?;
     disclosed::check_latecomer(world, record).await?;
     a_removed_user_is_not_heard(world, &active).await?;
+    saved::check_withheld(world, &withheld).await?;
     open_bugs::check_none_was_met(world)
 }
 

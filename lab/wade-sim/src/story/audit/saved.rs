@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use ruma::{ServerName, api::federation::event::get_event::v1 as get_event};
+use tokio::time::sleep;
 use wade_lab_check::history::Id;
 
 use super::{
@@ -23,6 +24,7 @@ use crate::{
 /// A branch forked "long before" a join if it did so more than this many generations earlier, which is
 /// as far as a server is expected to look back for a new event's missing ancestors, and more than this time.
 const LONG_BEFORE: (u64, Duration) = (10, Duration::from_secs(3));
+const LONGEST_WITHHELD: Duration = Duration::from_mins(5);
 
 /// An event whose ID was returned is still on its own server, unless that lost its disk.
 pub(super) fn check_receipts(world: &World, record: &Record) -> Result<()> {
@@ -90,15 +92,15 @@ fn on_old_branches(world: &World, record: &Record, join: &Pdu, sent: Duration) -
     old
 }
 
-/// `shown` is what `person` finds in `/messages` without scrolling back.
-pub(super) async fn check_held(
+/// `shown` is what `person` finds in `/messages` without scrolling back. The result is for [`check_withheld`].
+pub(super) async fn check_held<'a>(
     world: &World,
-    record: &Record,
+    record: &'a Record,
     room: &Room<'_>,
     person: &Person,
     shown: &BTreeSet<Id>,
-) -> Result<()> {
-    let host = person.client.host;
+) -> Result<Vec<Withheld<'a>>> {
+    let (host, mut withheld) = (person.client.host, Vec::new());
     let asker = room.servers().into_iter().find(|&other| other != host);
     let is_receipt = |id| world.receipts.borrow().iter().any(|it| it.event == id);
     for entry @ Entry { pdu, fate, holders, .. } in owed_to(world, record, person)? {
@@ -113,38 +115,83 @@ pub(super) async fn check_held(
             bail!("saved: s{host} lacks {pdu}, which is {fate:?} and held by {holders:?}");
         }
         if let Some(asker) = asker.filter(|_| *fate == Fate::Sound && is_receipt(pdu.id())) {
-            let is_served = shown.contains(&pdu.id()) || serves(world, host, asker, entry).await?;
+            let is_served = shown.contains(&pdu.id())
+                || match ask(world, host, asker, pdu).await? {
+                    Answer::Copy(_) => true,
+                    Answer::NotFound => false,
+                    Answer::AskAgain => {
+                        let event = withheld.push_mut(Withheld { host, asker, entry });
+                        event.is_left_to_another(world, record).await?
+                    }
+                };
             ensure!(is_served, "saved: s{host} does not serve {pdu}, whose ancestors all survive");
         }
         world.count("events found where they are owed");
     }
-    Ok(())
+    Ok(withheld)
 }
 
-/// A server that has a message only stripped may leave it to another, if that gives it whole (ruling 26).
-async fn serves(world: &World, host: Host, asker: Host, entry: &Entry) -> Result<bool> {
-    let (Entry { pdu, holders, stripped_at, .. }, peer) = (entry, world.as_peer(asker)?);
-    let ask = async |host| {
-        let request = get_event::Request::new(pdu.event_id.as_str().try_into()?);
-        anyhow::Ok(peer.send_within(&ServerName::parse(name_of(host))?, request, ANSWERS).await)
-    };
-    match ask(host).await? {
-        Ok(_) => Ok(true),
-        Err(wade_net::Error::Refused(refusal)) if refusal.status == 404 => Ok(false),
+enum Answer {
+    Copy(Box<Pdu>),
+    NotFound,
+    AskAgain,
+}
+
+async fn ask(world: &World, host: Host, asker: Host, pdu: &Pdu) -> Result<Answer> {
+    let request = get_event::Request::new(pdu.event_id.as_str().try_into()?);
+    let name = ServerName::parse(name_of(host))?;
+    match world.as_peer(asker)?.send_within(&name, request, ANSWERS).await {
+        Ok(answer) => Ok(Answer::Copy(Pdu::parse(&pdu.event_id, &answer.pdu)?.into())),
+        Err(wade_net::Error::Refused(refusal)) if refusal.status == 404 => Ok(Answer::NotFound),
         Err(wade_net::Error::Refused(refusal))
-            if refusal.errcode.as_ref().is_some_and(|it| it.ends_with("PARTIAL_STATE"))
-                && pdu.state_key.is_none()
-                && stripped_at.contains(&host) =>
+            if refusal.errcode.as_ref().is_some_and(|it| it.ends_with("PARTIAL_STATE")) =>
         {
-            for &other in holders.keys().filter(|&it| !stripped_at.contains(it) && *it != asker) {
-                if let Ok(answer) = ask(other).await?
-                    && Pdu::parse(&pdu.event_id, &answer.pdu)?.content == pdu.content
-                {
-                    return Ok(true);
-                }
-            }
-            Ok(false)
+            Ok(Answer::AskAgain)
         }
         Err(error) => Err(error).with_context(|| format!("asking s{host} as s{asker}")),
     }
+}
+
+/// An event for which `host` has told `asker` to ask again.
+pub(super) struct Withheld<'a> {
+    host: Host,
+    asker: Host,
+    entry: &'a Entry,
+}
+
+impl Withheld<'_> {
+    /// Without the extensions, a server that has a message only stripped may at first leave it to an honest one
+    /// that gives it whole (ruling 26).
+    async fn is_left_to_another(&self, world: &World, record: &Record) -> Result<bool> {
+        let &Self { host, asker, entry: Entry { pdu, holders, stripped_at, .. } } = self;
+        if [host, asker].iter().all(|&it| world.servers[it].manner == Manner::Wade)
+            || pdu.state_key.is_some()
+            || !stripped_at.contains(&host)
+            || record.is_redacted(pdu)?
+        {
+            return Ok(false);
+        }
+        let may_give =
+            |it: &&Host| !stripped_at.contains(it) && **it != asker && !world.is_rogue(**it);
+        for &other in holders.keys().filter(may_give) {
+            if matches!(ask(world, other, asker, pdu).await?, Answer::Copy(it) if it.content == pdu.content)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// What was left to another server is served in the end. This comes last, so that its wait helps no other check.
+pub(super) async fn check_withheld(world: &World, withheld: &[Withheld<'_>]) -> Result<()> {
+    if !withheld.is_empty() {
+        sleep(LONGEST_WITHHELD).await;
+    }
+    for &Withheld { host, asker, entry: Entry { pdu, .. } } in withheld {
+        let is_served = matches!(ask(world, host, asker, pdu).await?, Answer::Copy(_));
+        ensure!(is_served, "saved: s{host} still withholds {pdu} from s{asker} after five minutes");
+        world.count("stripped messages that were withheld and then served");
+    }
+    Ok(())
 }
