@@ -17,7 +17,17 @@ lies further back and the peers have caught up by the second attempt.
 
 Up to fourteen of those runs shared the machine, which overloaded it. The scenarios allow about 2.4 s.
 
+**A second cause.** A trace of the requests showed that each search went back to our last event, some 250 events, though its branch forked from our join's
+ancestors within a page or two. Only then did the walk from our join begin. Now that walk keeps pace with the search, which ends where they meet.
+
+| time to catch up in `fanout-gaps`, three or four runs at once on a busy machine | median | longest | runs that broke |
+|---|---|---|---|
+| before | 1.0 s | 2.5 s | 1 of 6 |
+| with pages of 100 events in the search (undone: plain servers give 20) | 1.4 s | 4.7 s | 7 of 18 |
+| the search ends where it meets our join's ancestors | 1.2 s | 2.0 s | 0 of 12 |
+
+The load differed between the rows, and a run without an old branch takes under a second in each.
+
 **Test.** The scenario `fanout-gaps`. The tests of `disks/order.rs` show that a lost event is still found.
 
-**What is left.** The margin is thin (K57). The next thing to try is a search that begins at the first attempt, runs beside the second, and is dropped if
-its peer has moved on by then.
+**What is left.** A branch that truly forked long ago is still searched while the user waits.

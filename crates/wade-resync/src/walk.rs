@@ -8,6 +8,7 @@ use wade_graph::Pdu;
 /// A walk may be of any length, so it remembers between this many events and twice as many.
 const REMEMBERED: usize = 2048;
 
+#[derive(Clone)]
 pub(crate) struct Step {
     pub(crate) id: OwnedEventId,
     pub(crate) depth: u64,
@@ -33,6 +34,11 @@ impl Walk {
         let mut walk = Self::back_from(vec![event.id().to_owned()]);
         walk.oldest[0].depth = event.depth();
         walk
+    }
+
+    /// One that has the same left to go through, and remembers nothing else.
+    pub fn rest(&self) -> Self {
+        Self { oldest: self.oldest.clone(), ..Self::back_from(self.oldest()) }
     }
 
     pub fn oldest(&self) -> Vec<OwnedEventId> {

@@ -6,12 +6,13 @@ use std::{
     time::Duration,
 };
 
+use futures_util::future::join_all;
 use ruma::{EventId, OwnedEventId};
 use tokio::{
     sync::{Mutex, watch},
     time,
 };
-use wade_graph::{Graph, Pdu};
+use wade_graph::Graph;
 use wade_resync::{
     failure::Result,
     peer_client::{Copies, Question},
@@ -50,8 +51,9 @@ impl Round {
             Ok((old, lacking))
         };
         let (mut old, lacking) = self.room.read(sort).await?;
-        for head in lacking.into_iter().take(MOST_FETCHED) {
-            let answer = self.source(&self.peer).ask(Question::Event(head, Copies::Any)).await;
+        let peer = self.source(&self.peer);
+        let fetch = |head| peer.ask(Question::Event(head, Copies::Any));
+        for answer in join_all(lacking.into_iter().take(MOST_FETCHED).map(fetch)).await {
             let events = answer.iter().flat_map(|answer| &answer.events);
             old.extend(
                 events.filter(|it| boundary.is_after(it)).map(|it| EventId::to_owned(it.id())),
@@ -70,9 +72,11 @@ impl Round {
         let mut ours = Walk::back_from(self.room.read(parents_of_our_join).await?);
         let ((progress, mut reached), is_unanswered) =
             (watch::channel(Vec::new()), AtomicBool::new(false));
+        let (passed, mut rest) = watch::channel(branch.rest());
+        let pass = |branch: &Walk| drop(passed.send_replace(branch.rest()));
         let search = async {
             loop {
-                let found = peer.own_event_on(&mut branch, &self.shared.us).await?;
+                let found = peer.own_event_on(&mut branch, &self.shared.us, pass).await?;
                 if found.is_some()
                     || branch.has_ended()
                     || is_unanswered.load(Relaxed)
@@ -93,26 +97,37 @@ impl Round {
                 }
             }
         };
+        // Most branches fork a page or two back, and our last event lies far behind that.
+        let our_join_has_the_rest = async {
+            while rest.changed().await.is_ok() {
+                let rest = rest.borrow_and_update().rest();
+                if self.is_behind_our_join(&rest, traced).await? {
+                    break;
+                }
+            }
+            Ok(None)
+        };
         let found: Result<_> = tokio::select! {
             biased;
             found = search => found,
+            nothing = our_join_has_the_rest => nothing,
             () = resident_has_the_rest => Ok(None),
         };
         let Some(event) = found? else { return Ok(()) };
         // That the resident has it is not enough, since it may have come after that named its heads.
-        if self.is_behind_our_join(&event, traced).await? {
+        if self.is_behind_our_join(&Walk::at(&event), traced).await? {
             return Ok(());
         }
         Ok(self.room.recover_own_event(event, self.peer.clone()).await?)
     }
 
-    /// Whether the resident soon shows that our join descends from `event`. The peer then merely lags.
-    async fn is_behind_our_join(&self, event: &Pdu, traced: &WalkFromOurJoin) -> Result<bool> {
+    /// Whether the resident soon shows that our join descends from all that `walk` has yet to go through.
+    async fn is_behind_our_join(&self, walk: &Walk, traced: &WalkFromOurJoin) -> Result<bool> {
         let Some(resident) = self.room.status().via.first().cloned() else { return Ok(false) };
         let start = Walk::back_from(self.room.read(parents_of_our_join).await?);
-        let (resident, event) = (self.source(&resident), Walk::at(event));
+        let resident = self.source(&resident);
         let trace =
-            async { resident.leads_to(traced.0.lock().await.get_or_insert(start), &event).await };
+            async { resident.leads_to(traced.0.lock().await.get_or_insert(start), walk).await };
         let answer = time::timeout(TIME_TO_TRACE, trace).await;
         Ok(matches!(answer, Ok(Ok(true))))
     }

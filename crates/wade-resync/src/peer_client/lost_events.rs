@@ -33,7 +33,13 @@ struct Outline {
 
 impl PeerClient {
     /// Takes `walk` some way on, as far as the latest event by a user of ours other than a member event.
-    pub async fn own_event_on(&self, walk: &mut Walk, us: &ServerName) -> Result<Option<Verified>> {
+    /// `passed` is called after each page that has none.
+    pub async fn own_event_on(
+        &self,
+        walk: &mut Walk,
+        us: &ServerName,
+        passed: impl Fn(&Walk),
+    ) -> Result<Option<Verified>> {
         let is_ours = |it: &Outline| {
             it.sender.server_name() == us && it.kind != TimelineEventType::RoomMember
         };
@@ -50,6 +56,7 @@ impl PeerClient {
             if let Some(latest) = ours.max_by_key(|event| event.depth()) {
                 return Ok(Some(latest));
             }
+            passed(walk);
         }
         Ok(None)
     }
