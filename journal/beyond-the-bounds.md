@@ -21,9 +21,9 @@ For wade-resync, wade-delivery and wade-federation it has the constants that cut
 | `REACH` of `senders_who_were_out`, 32 member events | messages stay hidden | no |
 | `MAX_APPLIED`, 32 auth events | the event may soft-fail | no |
 | `MOST_BRIDGES` and `MOST_UNDONE`, 8 | the rest are not looked at | no |
-| `MAX_REVIEWED`, 16 | older told states are not reviewed | no |
+| the told states in which a winner is sought | there is [no bound now](bugs/three-bounds-kept-a-told-state-wrong.md) | yes |
 | guesses in one request, 256 | [further requests follow](bugs/full-lists-forgot-guesses-and-lost-events.md) | yes |
-| `MAX_ADDITIONS`, 1,024 | the entry stays in its state | no |
+| the additions that can be taken back | there is [no bound now](bugs/three-bounds-kept-a-told-state-wrong.md) | yes |
 | `SOUGHT_FOR_FREE`, 16,384 | the witness is [held to a rate](bugs/full-lists-forgot-guesses-and-lost-events.md) | yes |
 | `backdated`, 256 senders of 1,000 events | the rest come back only by being anchored | no |
 | `MAX_REPLAYED`, 20,000 changes | only a server of the earlier state lifts the seal | only while one lives |
@@ -41,7 +41,7 @@ For wade-resync, wade-delivery and wade-federation it has the constants that cut
 | `DENIALS`, 3 servers | an event is set aside, and its state is still sought | yes |
 | `WITNESSES_ASKED` and `MEMBERS_ASKED`, 3 | the state does without the event, which is still sought | in the end |
 | `FEWEST_ASKED`, 3, and `ASKED_FOR_AN_ACL`, 32 | a whole copy that only another member has is not found | no |
-| `MAX_WAITING_DISPUTES`, 8 | a further server's dispute is dropped | only if it is raised again |
+| `MAX_WAITING_DISPUTES`, 8 | a further stranger's dispute is dropped, and never a witness's | only if it is raised again |
 | `MAX_ASKED_FOR`, 64 doubtful events | the rest stay in doubt | no |
 | `SERVERS_TO_TRY`, 8, for a whole history | a told state is not replaced by a derived one | no |
 

@@ -265,7 +265,7 @@ Two honest witnesses then differed and could prove nothing, so the message staye
 | Let a later witness remove an addition | That lets the liar's accomplice remove the ban that the honest witness added. |
 | **Undo an addition once everyone who told it has told the same state without it** | Built, in `additions.rs`. |
 
-The additions are on disk until their state is checked, up to 1,024 in a room. While a difference is unresolved their tellers are asked again in each round, unless that costs a long list.
+The additions are on disk until their state is checked. While a difference is unresolved their tellers are asked again in each round, unless that costs a long list.
 The test of this found that a restart made a corrected state its source's word again, so that the source was not asked and counted as agreeing.
 An addition stays if another server has taken it up and tells it too. Then witnesses still disagree, which is limit 8.
 

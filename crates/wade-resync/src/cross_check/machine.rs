@@ -31,6 +31,8 @@ const TO_CONFIRM: usize = 2;
 const MAX_FAILURES: usize = 12;
 
 pub(super) const BACKOFF: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_hours(1));
+
+/// Of strangers, who can have any number of names. Each witness has a place.
 const MAX_WAITING_DISPUTES: usize = 8;
 
 /// Why we think that a server is in the room.
@@ -148,7 +150,8 @@ impl Machine {
 
     pub(super) fn dispute(&mut self, peer: Candidate) {
         let waiting = &mut self.disputes[peer.trust() as usize].waiting;
-        if waiting.len() < MAX_WAITING_DISPUTES && !waiting.contains(&peer) {
+        let has_a_place = peer.trust() == Trust::Vouched || waiting.len() < MAX_WAITING_DISPUTES;
+        if has_a_place && !waiting.contains(&peer) {
             waiting.push_back(peer);
         }
     }

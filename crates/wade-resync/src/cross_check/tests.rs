@@ -309,7 +309,6 @@ fn the_witnesses_are_heard_again_on_a_word_that_replaces_a_state_which_they_had_
 }
 
 #[test]
-#[should_panic(expected = "known issue: a ninth dispute is dropped")]
 fn every_witness_that_disputes_our_state_is_heard() {
     let heard_of = |witnesses: usize| {
         let mut room = Room::new(&[], Vec::new());
@@ -317,5 +316,5 @@ fn every_witness_that_disputes_our_state_is_heard() {
         room.run(DAY, |_| true).len()
     };
     assert_eq!(heard_of(8), 8);
-    assert_eq!(heard_of(9), 9, "known issue: a ninth dispute is dropped");
+    assert_eq!(heard_of(9), 9, "a ninth dispute is dropped");
 }

@@ -148,6 +148,11 @@ impl WriteBuffer {
         EventIndex(self.counters.events)
     }
 
+    /// Whether `event` has been stored since the last commit.
+    pub(crate) fn is_uncommitted(&self, event: &Event) -> bool {
+        self.draft.ids.contains_key(&event.hash())
+    }
+
     /// Spares the children of a stored event the search for its number.
     pub(super) fn expect_children(&mut self, event: &Event) {
         self.recent_ids.insert(event.hash(), event.index);

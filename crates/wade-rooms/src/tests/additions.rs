@@ -108,8 +108,7 @@ fn takes_back(count: usize) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an addition cannot be taken back")]
 fn a_server_takes_back_all_its_additions_however_many() {
     assert!(takes_back(10));
-    assert!(takes_back(1025), "known issue: an addition cannot be taken back");
+    assert!(takes_back(1025), "an addition cannot be taken back");
 }

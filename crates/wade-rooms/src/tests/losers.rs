@@ -198,11 +198,7 @@ fn drops_a_loser_behind_later_states(count: u64) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a loser stays in an older told state")]
 fn a_member_keeps_no_loser_by_telling_many_more_states_before_its_winner_reaches_us() {
     assert!(drops_a_loser_behind_later_states(8));
-    assert!(
-        drops_a_loser_behind_later_states(16),
-        "known issue: a loser stays in an older told state"
-    );
+    assert!(drops_a_loser_behind_later_states(16), "a loser stays in an older told state");
 }

@@ -11,9 +11,6 @@ use wade_graph::{Edits, Entry, EventIndex, Prefix, State};
 
 use crate::{Result, additions::Addition, cache::ReadCache, engine::Engine};
 
-/// The list is saved whole. What does not fit stays in its state.
-const MAX_ADDITIONS: usize = 1024;
-
 impl Engine {
     /// The word of `teller` has made `new` of the `old` state before `event`.
     pub(crate) fn record_additions(
@@ -30,19 +27,9 @@ impl Engine {
         });
         let all = self.supplied.additions.edit();
         let mut own = all.remove(&event).unwrap_or_default();
-        own.extend(added.take(MAX_ADDITIONS - own.len()));
-        while all.values().map(Vec::len).sum::<usize>() + own.len() > MAX_ADDITIONS {
-            all.pop_first();
-        }
+        own.extend(added);
         all.extend((!own.is_empty()).then_some((event, own)));
         Ok(())
-    }
-
-    /// What has been added to the state before `event` can no longer be taken back.
-    pub(super) fn forget_additions(&mut self, event: EventIndex) {
-        if self.supplied.additions.has_any_at(event) {
-            self.supplied.additions.edit().remove(&event);
-        }
     }
 
     /// Counts `teller` among those who have told each addition that its state `has`, at whatever event.

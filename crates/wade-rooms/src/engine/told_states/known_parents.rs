@@ -18,9 +18,6 @@ use crate::{
     losers::without_losers,
 };
 
-/// In how many of the latest supplied states each new change of state is sought.
-const MAX_REVIEWED: usize = 16;
-
 impl Engine {
     /// The state before `child` has just been supplied.
     pub(super) fn await_parents(&mut self, child: EventIndex) -> Result<()> {
@@ -46,12 +43,17 @@ impl Engine {
     /// `parent` has just been authorized under full state. Says whether a supplied state lacked
     /// some of the state after it.
     pub(crate) fn fill_children_of(&mut self, parent: &Event) -> Result<bool> {
-        let range = (parent.hash(), EventIndex(0))..=(parent.hash(), EventIndex(u32::MAX));
         let mut has_changed = false;
-        for (_, child) in Vec::from_iter(self.supplied.children.range(range).copied()) {
+        for child in self.supplied_children_of(parent) {
             has_changed |= self.fill_from_parents(child)?;
         }
         Ok(has_changed)
+    }
+
+    /// Those children of `parent` whose state a peer has supplied.
+    pub(crate) fn supplied_children_of(&self, parent: &Event) -> Vec<EventIndex> {
+        let range = (parent.hash(), EventIndex(0))..=(parent.hash(), EventIndex(u32::MAX));
+        self.supplied.children.range(range).map(|&(_, child)| child).collect()
     }
 
     /// A member may have told a state that has `event` before that reached us. So may one that passed for a
@@ -62,7 +64,12 @@ impl Engine {
     pub(crate) fn drop_losers_of_races_with(&mut self, event: &Event) -> Result<()> {
         let Some(entry) = event.entry() else { return Ok(()) };
         let (join, row) = (self.row_of_join(), self.buffer.meta(event.index)?.log_index);
-        for at in Vec::from_iter(self.supplied.at().iter().rev().take(MAX_REVIEWED).copied()) {
+        // A peer's state is made of events that are on disk, so most events are sought in none.
+        let may_have_it = match self.buffer.is_uncommitted(event) {
+            true => self.supplied_children_of(event),
+            false => self.supplied.at().iter().copied().collect(),
+        };
+        for at in may_have_it.into_iter().rev() {
             let meta = self.buffer.meta(at)?;
             if let Some(supplied) =
                 meta.supplied_state.filter(|_| meta.log_index < row && !meta.below_join)

@@ -113,6 +113,14 @@ impl SuppliedStates {
         self.unused.remove(&event);
         Arc::make_mut(&mut self.suspects).remove(&event);
         Arc::make_mut(&mut self.unchecked).remove(&event);
+        self.forget_additions(event);
+    }
+
+    /// What has been added to the state before `event` can no longer be taken back.
+    fn forget_additions(&mut self, event: EventIndex) {
+        if self.additions.has_any_at(event) {
+            self.additions.edit().remove(&event);
+        }
     }
 
     /// `event` leaves the graph.
@@ -389,7 +397,7 @@ impl Engine {
 
     pub(crate) fn mark_checked(&mut self, supplied_at: EventIndex) {
         Arc::make_mut(&mut self.supplied.unchecked).remove(&supplied_at);
-        self.forget_additions(supplied_at);
+        self.supplied.forget_additions(supplied_at);
     }
 
     /// Marks those of `checked` that have not become suspect since the check, which knew of these `suspects`.
@@ -454,7 +462,7 @@ impl Engine {
         let is_done = self.replace_supplied_state(event, old, new)?;
         if is_done {
             self.buffer.amend(event, |meta| meta.grounds.told = told)?;
-            self.forget_additions(event);
+            self.supplied.forget_additions(event);
             self.stop_filling_from_known_parents(event)?;
         }
         Ok(is_done)
@@ -471,7 +479,7 @@ impl Engine {
         let meta = self.buffer.meta(event)?;
         let is_no_worse = known.is_some() || meta.grounds.told.is_none();
         let Some(supplied) = meta.supplied_state.filter(|_| is_no_worse) else { return Ok(()) };
-        self.forget_additions(event);
+        self.supplied.forget_additions(event);
         if !self.is_same_state(supplied, state)? {
             self.replace_supplied_state(event, supplied, state)?;
         }
