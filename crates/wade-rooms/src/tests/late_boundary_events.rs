@@ -2,11 +2,14 @@
 //! others.
 
 use ruma::{OwnedEventId, server_name};
+use serde_json::json;
+use wade_graph::RoomVersion;
 
 use super::{
     latecomers::{MALLORY, ada_joins, chatter, follow, room, scroll_back},
-    model::{FOUNDER, Model, member, message, topic},
+    model::{FOUNDER, Model, member, message, reissued, topic},
     server::Server,
+    stale_states::{BO, Scene},
 };
 use crate::Display;
 
@@ -176,4 +179,27 @@ fn a_message_from_a_slow_clock_reaches_a_sync_though_only_another_server_cites_i
     let live = server.shown(Display::Live);
     assert!(live.contains(&answer));
     assert!(live.contains(&hello), "known issue: a slow clock keeps a message out of a sync");
+}
+
+/// At the greatest depth, a clock that was ahead at our join makes honest events seem this old.
+#[test]
+fn an_event_that_seemed_older_than_our_join_counts_once_its_late_parent_shows_otherwise() {
+    for topics in [&["Lathes"][..], &["Lathes", "Mills", "Drills"]] {
+        let mut scene = Scene::new(RoomVersion::V11);
+        let Scene { server, model } = &mut scene;
+        let parent = model.add(message(BO, "Slow"));
+        let mut last = parent.clone();
+        for (nth, text) in topics.iter().enumerate() {
+            let change = model.sign_after(topic(BO, text), &[last], &[]);
+            last = model.adopt(reissued(RoomVersion::V11, &change, "depth", json!(3)));
+            server.push(model, &last);
+            if nth == 0 {
+                server.supply_state(model, &last);
+            }
+        }
+
+        server.push(model, &parent);
+
+        assert!(scene.state().values().any(|id| *id == last));
+    }
 }

@@ -314,6 +314,9 @@ impl Engine {
         if self.has_assumed_state(row.event) {
             self.close_boundary_event(row.event, event.id());
         }
+        if !reauth.behind.contains(&event.hash()) {
+            self.revise_below_join(&event)?;
+        }
         let meta = self.buffer.meta(row.event)?;
         // It was set aside, and counts from the row at which it came back.
         if meta.log_index > Some(row.log_index) {

@@ -134,6 +134,7 @@ impl Engine {
             self.heads.forget_behind(event.hash());
         }
         self.carry_past_bridges(event, auth_result.after)?;
+        self.reconsider_children_below_join(event)?;
         let is_accepted = auth_result.verdict == Verdict::Accepted;
         // A resident with the wrong state accepts a join that we reject.
         let is_plausible_join = event.membership() == Some(Membership::Join)
@@ -184,33 +185,6 @@ impl Engine {
         self.join.is_partial()
             && server != self.identity.server_name
             && !self.outbox.destinations().contains(server)
-    }
-
-    /// Whether `event` may be an ancestor of our join, and so may have descendants that we will
-    /// never see. Such an event is not a head, and counts only once a later event cites it.
-    ///
-    /// No clock enters this. So a server with a shallower join has every head that we have, and can
-    /// [merge](crate::Room::merge_heads) those that we leave out. It is revised only in place of a
-    /// merge that we may not send.
-    fn is_below_join(&mut self, event: &Event) -> Result<bool> {
-        if self.is_join_parent(event)
-            || self.join.is_partial() && self.has_sealed_state(event.index)?
-        {
-            return Ok(true);
-        } else if event.depth() >= self.log.join_boundary().depth {
-            return Ok(false);
-        }
-        // Depth is only a claim. The child of a possible head is a possible head itself.
-        let join = self.log.start().max(self.horizon.kept_from);
-        for parent in event.prev_events() {
-            if let Some((index, parent)) = self.buffer.find_meta(parent)?
-                && (parent.log_index.is_some_and(|row| row >= join) || self.heads.contains(index))
-                && !parent.below_join
-            {
-                return Ok(false);
-            }
-        }
-        Ok(true)
     }
 
     /// Whether the state before `event` may have changes that none of our heads had.

@@ -3,6 +3,7 @@
 pub(super) mod add_to_graph;
 pub(super) mod auth_substitutes;
 pub(super) mod authorize;
+mod below_join;
 pub(super) mod cascade;
 mod doubtful_levels;
 pub(super) mod early_messages;

@@ -7,7 +7,7 @@ use wade_store::{Sqlite, Store};
 
 use crate::tests::{
     latecomers::{ADA, MALLORY},
-    model::{FOUNDER, Model, member, message, reissued, topic},
+    model::{FOUNDER, Model, member, message},
     oracle::WholeState,
     returns::{leaves, returns},
     server::Server,
@@ -100,26 +100,5 @@ fn a_server_that_joins_again_gives_up_its_own_state_behind_a_lost_parent() {
     assert!(
         scene.state() == without_ban(&scene.model, &scene.model.current()),
         "known issue: a guess from before a rejoin outlasts it"
-    );
-}
-
-/// At the greatest depth, a clock that was ahead at our join makes honest events seem this old. Only repair
-/// brings the branch up.
-#[test]
-#[should_panic(expected = "known issue: an event stays below our join though its parent is not")]
-fn an_event_that_seemed_older_than_our_join_counts_once_its_late_parent_shows_otherwise() {
-    let mut scene = Scene::new(RoomVersion::V11);
-    let Scene { server, model } = &mut scene;
-    let parent = model.add(message(BO, "Slow"));
-    let change = model.sign_after(topic(BO, "Lathes"), std::slice::from_ref(&parent), &[]);
-    let change = model.adopt(reissued(RoomVersion::V11, &change, "depth", json!(3)));
-    server.push(model, &change);
-    server.supply_state(model, &change);
-
-    server.push(model, &parent);
-
-    assert!(
-        scene.state().values().any(|id| *id == change),
-        "known issue: an event stays below our join though its parent is not"
     );
 }
