@@ -336,7 +336,7 @@ Each plot was played with four schedules at `cb561e70`.
 | 55001218 | 4 | [No leave could be signed while catching up](bugs/a-server-that-was-catching-up-could-not-give-up-its-join.md). | Mended. All four now fail a later check: a message behind a lost parent does not reach a server whose join it is not seen to follow. |
 | 55001060 | 4 | [A newcomer's only copies](bugs/a-newcomers-only-copies-were-given-to-nobody.md). | Mended. |
 | 55000971 | 3 | [A liar confirmed its own lie](bugs/a-liar-was-asked-to-confirm-its-own-lie.md). | Mended. |
-| 55000056 | 3 | [We rejected our own join](bugs/a-lie-had-us-reject-our-own-join.md). | Mended. One schedule then failed otherwise: after an old disk a resumed join was given up as overtaken, probably because its template cited our own lost join, which looks like a kick. The user is still invited at home, so no leave is sent either. That is open. |
+| 55000056 | 3 | [We rejected our own join](bugs/a-lie-had-us-reject-our-own-join.md). | Mended. One schedule then failed otherwise: after an old disk a resumed join was given up as overtaken, probably because its template cited our own lost join, which looks like a kick. The user is still invited at home, so no leave is sent either. That has been [mended](bugs/a-lost-join-was-taken-for-a-kick.md). |
 | 55001273 | 3 | The same. | The join is accepted. But the only honest witness loses its disk unheard, and other lies stand. |
 | 55000663 | 2 | The only honest witness died unheard, and the resident left out a leave. | A limit of the design. |
 | 55000947 | 2 | A false state decided who reads. | A known issue. |
@@ -344,8 +344,8 @@ Each plot was played with four schedules at `cb561e70`.
 | 55000076 | 1 | States differ behind an invented parent. | A known issue, not traced further. |
 | 55000305, 55000632 | 0 | | Not reproduced. |
 
-About 290 new seeds from 56000000 passed at `cb561e70`. With some of the fixes, at least 48 ran from 56001000, and with all of them 226 from 56002000. Two failed, and each fails in one schedule of four at `cb561e70` too. Both are open.
+About 290 new seeds from 56000000 passed at `cb561e70`. With some of the fixes, at least 48 ran from 56001000, and with all of them 226 from 56002000. Two failed, and each fails in one schedule of four at `cb561e70` too.
 
 - In 56001048 a server with `repair = false` and a clock that was ahead took a topic for older than its join, since the room was at the greatest depth and the parent was late. Neither the topic nor any later event counted.
-  `an_event_that_seemed_older_than_our_join_counts_once_its_late_parent_shows_otherwise` is expected to fail.
+  That has been [mended](bugs/an-event-stayed-below-our-join.md).
 - In 56002001 a user rejoined through a resident that did not cite their last messages. Their next did not descend from those, and a client was shown it first. That looks like [the known issue](rejoining.md).

@@ -11,7 +11,9 @@ It also ends by a later kick from the inviter's own server that does not cite it
 
 **The cost.** Once the inviter's server has left, any member can end the invite.
 
-**What is left.** The invite stays while the inviter's server is out of reach. A failed invite still hides a knock until that is answered:
-`a_knock_is_still_shown_after_an_invite_that_failed` is expected to fail.
+**A failed invite** still hid a knock until that was answered. Now we keep the knock, and a Wade server says by an EDU that its invite has failed. We ask it for a leave's template, and show the knock again if that cites it, or a leave if there is nothing to leave.
+Without the EDU we ask after four minutes, but only where a knock was replaced. It costs the inviter up to 5 s more before they get their error. The test is `a_knock_is_still_shown_after_an_invite_that_failed`; none covers the four minutes.
+
+**What is left.** The invite stays while the inviter's server is out of reach. A failed one stays if we are in the room, or if it replaced no knock and no EDU comes.
 
 **The test.** `a_ban_ends_an_invite_though_the_inviter_has_left` and `a_refusal_ends_a_knock_despite_a_failed_invite`.

@@ -21,17 +21,17 @@ use std::{
 };
 
 use futures_util::future::join_all;
-use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, RoomId};
+use ruma::{EventId, OwnedEventId, OwnedRoomId, OwnedServerName, RoomId};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::time;
-use wade_graph::{Body, RoomVersion, Unverified};
+use wade_graph::{Body, Pdu, RoomVersion, Unverified};
 use wade_keys::{
     Refused, Route, WayIn,
     verify::{parse, usable},
 };
 use wade_limits::{Address, RateLimiter, RateLimits, strangers};
-use wade_protocol::Extension;
+use wade_protocol::{Extension, failed_invite};
 use wade_resync::peer_client::PeerClients;
 use wade_rooms::{Error, MembershipRecord, Result, Room, Rooms, Status};
 use wade_store::Store;
@@ -256,6 +256,26 @@ impl Inbox {
         Ok(report)
     }
 
+    /// Keeps the `knock` that `invite` has replaced, in case that fails.
+    pub async fn keep_knock(&self, knock: &Pdu, invite: &EventId) -> Result<()> {
+        self.disputed_invites.note(knock.sender(), invite, knock).await
+    }
+
+    /// Acts on a transaction's `edus` if they say that an invite from `origin` has failed.
+    pub async fn look_for_a_failed_invite(
+        &self,
+        edus: &[Box<RawValue>],
+        origin: &OwnedServerName,
+    ) -> Result<()> {
+        if let [edu] = edus
+            && let Ok(failed_invite::Edu { edu_type, content }) = serde_json::from_str(edu.get())
+            && edu_type == failed_invite::EDU_TYPE
+        {
+            self.disputed_invites.note_failure(content, origin).await?;
+        }
+        Ok(())
+    }
+
     /// Keeps an event that `origin` gave us until a key for it turns up.
     pub(crate) async fn queue_for_key(
         &self,
@@ -336,6 +356,12 @@ impl Inbox {
         let preview =
             record.and_then(|it| it.outside).map(|it| it.stripped_state).unwrap_or_default();
         let way = WayIn::outside(route, room, origin);
+        // A Wade server pushes its user's invite both when that loses and when it is back.
+        let is_doubt = |invite: &Pdu| {
+            matches!(route, Route::Transaction)
+                && invite.sender().server_name() == origin
+                && self.peer_clients.keys.shares(origin, Extension::Heads)
+        };
         if let Some(Revived { invite, end }) = revived
             && matches!(route, Route::Transaction)
             && let Some(invite) = usable(self.peer_clients.verifier.verify_one(&way, invite).await)
@@ -344,6 +370,9 @@ impl Inbox {
                 present.is_some_and(|it| it.event_id.as_ref() == Some(&end) && !it.is_forgotten)
             };
             self.rooms.record_outside_if(is_unchanged, &invite, preview, Vec::new()).await?;
+            if is_doubt(&invite) {
+                self.disputed_invites.note(&user, invite.id(), &invite).await?;
+            }
             return Ok(Some(invite.id().to_owned()));
         }
         for standing in standing(&self.store, &self.rooms, &user, room).await? {
@@ -352,7 +381,9 @@ impl Inbox {
             let pusher = matches!(route, Route::Transaction).then_some(&**origin);
             let Some(event) = event else { continue };
             if !ends(&event, &standing.event, pusher) {
-                if disputes(&event, &standing.event) {
+                if disputes(&event, &standing.event)
+                    || event.id() == standing.event.id() && is_doubt(&event)
+                {
                     self.disputed_invites.note(&user, standing.event.id(), &event).await?;
                     return Ok(Some(event.id().to_owned()));
                 }

@@ -1,9 +1,9 @@
 //! Invites and knocks in rooms whose graph we do not follow.
 
-use ruma::{EventId, OwnedEventId, RoomId, ServerName, UserId};
+use ruma::{EventId, OwnedEventId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId};
 use serde_json::value::RawValue;
 use wade_graph::{Membership, Pdu, RoomVersion, Unverified};
-use wade_rooms::{MembershipRecord, Rooms};
+use wade_rooms::{MembershipRecord, Outside, Rooms};
 use wade_store::{Result, Store, knocks::BegunKnock};
 
 /// An invite or a knock that a peer may end.
@@ -33,7 +33,20 @@ pub async fn outside_event(
     let (user, room) = (user.to_owned(), room.to_owned());
     let record = store.read(move |store| store.membership(&user, &room)).await?;
     let record = record.filter(|r| matches!(r.membership, Membership::Invite | Membership::Knock));
-    Ok(record.and_then(|record| parse_as(&record.event_id?, &record.outside?.pdu)))
+    Ok(record.as_ref().and_then(recorded_event))
+}
+
+/// The member event of `record`, unless that came through the room's graph.
+pub fn recorded_event(record: &MembershipRecord) -> Option<(RoomVersion, Pdu)> {
+    parse_as(record.event_id.as_ref()?, &record.outside.as_ref()?.pdu)
+}
+
+/// The servers that an invite's preview or the room's ID names. The inviter's may have left since.
+pub fn named_servers(room: &RoomId, outside: &Outside) -> Vec<OwnedServerName> {
+    let senders = (outside.stripped_state.iter())
+        .filter_map(|event| event.get_field::<OwnedUserId>("sender").ok().flatten());
+    let servers = senders.map(|sender| sender.server_name().to_owned());
+    servers.chain(room.server_name().map(Into::into)).collect()
 }
 
 /// An invite whose end has lost in the room's resolution.
@@ -48,13 +61,14 @@ pub(crate) fn revived(
     pdu: &RawValue,
     origin: &ServerName,
 ) -> Option<Revived> {
-    let (version, end) = parse_as(record.event_id.as_ref()?, &record.outside.as_ref()?.pdu)?;
+    let (version, end) = recorded_event(record)?;
     let invite = Unverified::parse(version, pdu).ok()?;
     let claimed = invite.claimed();
     let was_ended = claimed.membership() == Some(Membership::Invite)
         && (claimed.room_id(), claimed.target()) == (end.room_id(), end.target())
         && claimed.sender().server_name() == origin
-        && end.target() != Some(end.sender())
+        // One without parents is our own record that the invite had lost.
+        && (end.target() != Some(end.sender()) || end.prev_events().is_empty())
         && ends(&end, claimed, Some(origin));
     was_ended.then(|| Revived { invite, end: end.id().to_owned() })
 }

@@ -14,6 +14,7 @@ mod encryption;
 mod entry_rates;
 mod events;
 mod feed;
+mod former_resident;
 mod gossip;
 mod heads;
 mod invite;
@@ -69,6 +70,7 @@ use axum::{extract::FromRef, http::Method};
 use wade_graph::Identity;
 use wade_http::Routes;
 use wade_limits::sizes;
+use wade_resync::peer_client::PeerClients;
 use wade_rooms::Rooms;
 use wade_store::Store;
 
@@ -88,6 +90,7 @@ wade_http::services! {
         pub(crate) media: Media,
         pub(crate) one_time_keys: OneTimeKeys,
         pub(crate) openid_tokens: OpenIdTokens,
+        pub(crate) peer_clients: PeerClients,
         pub(crate) request_checker: RequestChecker,
         pub(crate) entry_rates: EntryRates,
         pub(crate) snapshots: Snapshots,

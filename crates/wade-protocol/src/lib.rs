@@ -8,6 +8,7 @@ pub mod chunk;
 pub mod delegation;
 pub mod digest;
 mod extension;
+pub mod failed_invite;
 pub mod fast_join;
 pub mod feed;
 pub mod gossip;

@@ -4,10 +4,11 @@ use std::{collections::HashMap, sync::Arc};
 
 use parking_lot::RwLock;
 use ruma::{
-    CanonicalJsonObject, EventId, MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedServerName,
-    OwnedUserId, RoomId, ServerName, UserId, events::AnyStrippedStateEvent, serde::Raw,
+    CanonicalJsonObject, EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId,
+    OwnedServerName, OwnedUserId, RoomId, ServerName, UserId, events::AnyStrippedStateEvent,
+    serde::Raw,
 };
-use wade_graph::{Draft, EventHash, Identity, Membership, Pdu, RoomVersion};
+use wade_graph::{Citations, Draft, EventHash, Identity, Membership, Pdu, RoomVersion};
 use wade_store::{
     Batch, Store,
     rooms::{MembershipRecord, Outside, RoomNumber, RoomRecord},
@@ -237,6 +238,20 @@ impl Rooms {
             dating::from_outside(store, held, &room, &user, now)
         };
         self.0.store.read(date).await
+    }
+
+    /// A leave that only the user's own clients see, so it needs no place in the room's graph. It may
+    /// name an invite that has `lost`, and may come back.
+    pub async fn unheard_leave(
+        &self,
+        room: &RoomId,
+        leave: Draft,
+        lost: Option<OwnedEventId>,
+    ) -> Result<Pdu> {
+        let origin_server_ts = self.date_from_outside(room, &leave.sender).await?;
+        let auth_events = Vec::from_iter(lost);
+        let nowhere = Citations { prev_events: vec![], auth_events, depth: 1, origin_server_ts };
+        Ok(leave.sign(RoomVersion::V11, Some(room), &nowhere, &self.0.identity)?.into_pdu())
     }
 
     /// Records a member event about one of our users that does not come through the room's

@@ -1,6 +1,6 @@
 //! Kicks and bans of invited users, which the inviter's server has yet to bear out.
 
-use ruma::{EventId, OwnedEventId, OwnedRoomId, OwnedUserId, UserId};
+use ruma::{EventId, OwnedEventId, OwnedRoomId, OwnedUserId, ServerName, UserId};
 use wade_graph::Pdu;
 
 use crate::{Batch, Result, Store, value::params};
@@ -29,6 +29,11 @@ impl Batch {
              ON CONFLICT (invite_id, server) DO UPDATE SET event_id = excluded.event_id, pdu = excluded.pdu",
             params![user, room, invite, server, removal.id(), removal.json().get()],
         );
+    }
+
+    pub fn forget_unconfirmed_removal(&mut self, invite: &EventId, server: &ServerName) {
+        let sql = "DELETE FROM unconfirmed_removals WHERE invite_id = ?1 AND server = ?2";
+        self.push(sql, params![invite, server]);
     }
 
     pub fn forget_unconfirmed_removals(&mut self, invite: &EventId) {

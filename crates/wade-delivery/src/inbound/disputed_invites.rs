@@ -2,6 +2,10 @@
 //!
 //! We [believe only the inviter's server](crate::outside::ends), and a plain one passes no removal on. So the
 //! removal is kept on disk, and that server is asked for a join's template for as long as the invite stands.
+//!
+//! An invite can also [fail or lose](doubts), with no removal at all.
+
+mod doubts;
 
 use std::{
     collections::{HashMap, hash_map::Entry},
@@ -15,13 +19,14 @@ use ruma::{
     api::federation::membership::prepare_join_event::v1 as make_join, serde::Raw,
 };
 use tokio::{sync::watch, time};
-use wade_graph::{Pdu, RoomVersion};
+use wade_graph::{Membership, Pdu, RoomVersion};
 use wade_net::Transport;
 use wade_resync::peer_client::TEMPLATE_LIMITS;
 use wade_rooms::{Result, Rooms};
 use wade_store::{Batch, Store};
 use wade_tasks::{Backoff, spawn_worker};
 
+use self::doubts::Outcome;
 use crate::outside::{follows, invite_or_knock, parse_as};
 
 const RETRIES: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_mins(10));
@@ -72,7 +77,7 @@ impl DisputedInvites {
         spawn_worker("ask about an invite", async move {
             let mut pause = RETRIES.first;
             loop {
-                match invites.settle(&user, &room, &invite).await {
+                match invites.settle(&user, &room, &invite, pause).await {
                     Ok(true) => {
                         let mut tasks = invites.tasks.lock();
                         if !news.has_changed().unwrap_or(false) {
@@ -91,23 +96,41 @@ impl DisputedInvites {
         });
     }
 
-    /// Says whether the dispute is over.
-    async fn settle(&self, user: &UserId, room: &RoomId, id: &EventId) -> Result<bool> {
+    /// Says whether the dispute is over. Its `pause` shows for how long it has gone on.
+    async fn settle(
+        &self,
+        user: &UserId,
+        room: &RoomId,
+        id: &EventId,
+        pause: Duration,
+    ) -> Result<bool> {
         let standing = invite_or_knock(&self.store, &self.rooms, user, room).await?;
         if let Some((_, invite)) = standing.filter(|(_, invite)| invite.id() == id) {
             // The room's graph knows better.
-            if self.rooms.get(room).is_some_and(|room| room.status().local_members > 0) {
+            if self.is_in(room) {
                 return Ok(false);
             }
-            let Some(removal) = self.borne_out(user, &invite).await? else { return Ok(false) };
+            let (removals, others): (Vec<_>, _) =
+                self.kept_for(id).await?.into_iter().partition(|it| {
+                    matches!(it.membership(), Some(Membership::Leave | Membership::Ban))
+                });
+            let is_disputed = !removals.is_empty();
+            let end = match self.borne_out(user, &invite, removals).await {
+                Some(removal) => removal,
+                None => match self.weigh_doubts(user, &invite, others, pause).await? {
+                    Outcome::GivesWayTo(event) => *event,
+                    Outcome::Stands => return Ok(!is_disputed),
+                    Outcome::Open => return Ok(false),
+                },
+            };
             let (who, room) = (user.to_owned(), room.to_owned());
             let record = self.store.read(move |store| store.membership(&who, &room)).await?;
             // It outlasts the invite, in case that comes back.
             let preview = record.and_then(|it| it.outside).map(|it| it.stripped_state);
-            let is_news = |present: Option<&_>| follows(&removal, Some(id), present);
-            self.rooms
-                .record_outside_if(is_news, &removal, preview.unwrap_or_default(), Vec::new())
-                .await?;
+            let is_news = |present: Option<&_>| follows(&end, Some(id), present);
+            let is_knock = end.membership() == Some(Membership::Knock);
+            let via = Vec::from_iter(is_knock.then(|| invite.sender().server_name().to_owned()));
+            self.rooms.record_outside_if(is_news, &end, preview.unwrap_or_default(), via).await?;
         }
         let mut batch = Batch::default();
         batch.forget_unconfirmed_removals(id);
@@ -115,8 +138,21 @@ impl DisputedInvites {
         Ok(true)
     }
 
+    fn is_in(&self, room: &RoomId) -> bool {
+        self.rooms.get(room).is_some_and(|room| room.status().local_members > 0)
+    }
+
+    async fn kept_for(&self, invite: &EventId) -> Result<Vec<Pdu>> {
+        let invite = invite.to_owned();
+        let kept = self.store.read(move |store| store.unconfirmed_removals(&invite)).await?;
+        let events =
+            kept.iter().filter_map(|(id, pdu)| parse_as(id, serde_json::from_str(pdu).ok()?));
+        Ok(events.map(|(_, event)| event).collect())
+    }
+
     /// The removal that the inviter's server cites. Any will do if that refuses the user, or has left the room.
-    async fn borne_out(&self, user: &UserId, invite: &Pdu) -> Result<Option<Pdu>> {
+    async fn borne_out(&self, user: &UserId, invite: &Pdu, removals: Vec<Pdu>) -> Option<Pdu> {
+        removals.first()?;
         let mut request = make_join::Request::new(invite.room_id().to_owned(), user.to_owned());
         request.ver = RoomVersion::ALL.map(RoomVersion::id).into();
         let inviters = invite.sender().server_name();
@@ -127,13 +163,10 @@ impl DisputedInvites {
                     Some(cited.ok().flatten().unwrap_or_default())
                 }
                 Err(error) if matches!(error.denial().map(u16::from), Some(403 | 404)) => None,
-                Err(_) => return Ok(None),
+                Err(_) => return None,
             };
-        let id = invite.id().to_owned();
-        let mut removals = self.store.read(move |store| store.unconfirmed_removals(&id)).await?;
-        removals.retain(|(id, _)| cited.as_ref().is_none_or(|cited| cited.contains(id)));
-        Ok(removals
-            .iter()
-            .find_map(|(id, pdu)| Some(parse_as(id, serde_json::from_str(pdu).ok()?)?.1)))
+        let is_cited =
+            |it: &Pdu| cited.as_ref().is_none_or(|ids| ids.iter().any(|id| id == it.id()));
+        removals.into_iter().find(is_cited)
     }
 }

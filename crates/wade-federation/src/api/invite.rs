@@ -9,6 +9,7 @@ use ruma::{
 use serde_json::value::RawValue;
 use wade_account_data::check_takes_invites;
 use wade_appservices::Appservices;
+use wade_delivery::{inbound::Inbox, outside::recorded_event};
 use wade_graph::{Membership, Pdu, RoomVersion};
 use wade_http::MatrixError;
 use wade_keys::{Route, WayIn};
@@ -26,11 +27,12 @@ use super::{
 use crate::{handshake_event, membership::is_contested, preview::stripped_state};
 
 pub(crate) async fn invite(
-    (Resident { identity, verifier, rooms, .. }, store, rates, appservices): (
+    (Resident { identity, verifier, rooms, .. }, store, rates, appservices, inbox): (
         Resident,
         Store,
         EntryRates,
         Appservices,
+        Inbox,
     ),
     (Peer(origin), address): (Peer, Address),
     request: invite::Request,
@@ -78,6 +80,8 @@ pub(crate) async fn invite(
     // An outsider's invite replaces nothing that the room has. If it is true, the room will get it,
     // unless we are out by then. So it is kept beside a join.
     if !is_outsiders || matches!(present, None | Some(Membership::Leave | Membership::Join)) {
+        let knock = record.as_ref().filter(|it| it.membership == Membership::Knock);
+        let knock = knock.and_then(recorded_event);
         // A leave that the room may lack beats nothing, and is not sent again after an invite.
         let winner = record.filter(|it| !is_unheard && loses_to(&event, it));
         let is_news = |present: Option<&MembershipRecord>| {
@@ -87,6 +91,9 @@ pub(crate) async fn invite(
             .record_outside_if(is_news, &event, preview, Vec::new())
             .await
             .map_err(Denial::from)?;
+        if let Some((_, knock)) = knock {
+            inbox.keep_knock(&knock, id).await.map_err(Denial::from)?;
+        }
     }
     Ok(invite::Response::new(handshake_event::json(&event).to_owned()))
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures_util::future::OptionFuture;
 use ruma::{
-    CanonicalJsonObject, RoomId, RoomVersionId, ServerName, UserId,
+    CanonicalJsonObject, OwnedUserId, RoomId, RoomVersionId, ServerName, UserId,
     api::{
         error::ErrorCode,
         federation::membership::{
@@ -13,6 +13,7 @@ use ruma::{
             prepare_knock_event::v1 as make_knock, prepare_leave_event::v1 as make_leave,
         },
     },
+    serde::Raw,
 };
 use serde_json::{
     Value, json,
@@ -24,11 +25,12 @@ use wade_keys::{KeyRing, Route, WayIn, verify::Verifier};
 use wade_limits::Address;
 use wade_protocol::fast_join;
 use wade_protocol::{Extension, ExtensionMode};
-use wade_resync::cross_check::CrossChecks;
+use wade_resync::{cross_check::CrossChecks, peer_client::PeerClients};
 use wade_rooms::{Room, Rooms};
 
 use super::{
     EntryRates, Streams,
+    former_resident::{left_with_knock_of, pass_on},
     gate::{Denial, Result, as_resident, record_request, require_caught_up, still_joining},
     key_hints::{Applicant, KeyHintCache, is_open_to_all},
     offer::Offer,
@@ -80,7 +82,11 @@ pub(crate) async fn make_leave(
     Peer(origin): Peer,
     request: make_leave::Request,
 ) -> wade_http::Result<make_leave::Response> {
-    let room = resident.room_for(&origin, &request.room_id, &request.user_id)?;
+    let (id, user) = (&request.room_id, &request.user_id);
+    let room = match left_with_knock_of(&resident.rooms, id, user, &origin).await? {
+        Some(room) => room,
+        None => resident.room_for(&origin, id, user)?,
+    };
     let template = resident.template(&room, &request.user_id, Membership::Leave, [].into()).await?;
     Ok(make_leave::Response::new(Some(room.version().id()), template))
 }
@@ -115,13 +121,16 @@ pub(crate) async fn send_join(
 }
 
 pub(crate) async fn send_leave(
-    resident: Resident,
+    (resident, peer_clients): (Resident, PeerClients),
     Peer(origin): Peer,
     request: send_leave::Request,
 ) -> wade_http::Result<send_leave::Response> {
     let (room, id) = (&*request.room_id, &*request.event_id);
     let offer = Offer { origin: &origin, room, id, membership: Membership::Leave };
-    resident.admit(offer, &request.pdu).await?;
+    let (room, leave) = resident.admit(offer, &request.pdu).await?;
+    if room.status().local_members == 0 {
+        pass_on(&peer_clients, &room, leave.index).await?;
+    }
     Ok(send_leave::Response::new())
 }
 
@@ -137,11 +146,11 @@ pub(crate) async fn send_join_v1(
 
 /// See [`send_join_v1`].
 pub(crate) async fn send_leave_v1(
-    resident: Resident,
+    parts: (Resident, PeerClients),
     peer: Peer,
     incoming: Incoming,
 ) -> wade_http::Result<Json<Value>> {
-    send_leave(resident, peer, incoming.parse()?).await?;
+    send_leave(parts, peer, incoming.parse()?).await?;
     Ok(Json(json!([200, {}])))
 }
 
@@ -221,12 +230,24 @@ impl Resident {
         Ok(to_raw_value(&event).map_err(MatrixError::internal)?)
     }
 
+    async fn room_of(&self, offer: &Offer<'_>, json: &RawValue) -> Result<Room> {
+        if offer.membership == Membership::Leave
+            && let Ok(Some(user)) =
+                Raw::<()>::from_json(json.to_owned()).get_field::<OwnedUserId>("sender")
+            && let Some(room) =
+                left_with_knock_of(&self.rooms, offer.room, &user, offer.origin).await?
+        {
+            return Ok(room);
+        }
+        as_resident(&self.rooms, offer.room, offer.origin)
+    }
+
     /// Checks a user's own change of membership, saves it, and queues it for the rest of the room.
     async fn admit(&self, offer: Offer<'_>, json: &RawValue) -> Result<(Room, Arc<Event>)> {
         if offer.membership != Membership::Leave {
             self.catch_up_before_letting_in(offer.room, offer.origin).await?;
         }
-        let room = as_resident(&self.rooms, offer.room, offer.origin)?;
+        let room = self.room_of(&offer, json).await?;
         let way = WayIn::new(Route::Handshake, &room, offer.origin);
         let is_join = offer.membership == Membership::Join;
         if is_join {

@@ -15,7 +15,7 @@ use wade_protocol::digest::Landmark;
 use wade_resync::cross_check::digests::{Digests, Receipt};
 use wade_rooms::Error;
 
-use super::peer::PeerAt;
+use super::{gate::Denial, peer::PeerAt};
 
 const MAX_PDUS: usize = 50;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -69,6 +69,7 @@ pub(super) async fn take_edus(
     origin: &OwnedServerName,
 ) -> wade_http::Result<()> {
     inbox.look_for_lost_rooms(&edus, origin);
+    inbox.look_for_a_failed_invite(&edus, origin).await.map_err(Denial::from)?;
     handlers.dispatch(origin, edus).await
 }
 

@@ -11,14 +11,14 @@ use ruma::{
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::time::{self, Instant};
-use wade_delivery::outside::outside_event;
-use wade_graph::{Citations, Draft, Membership, RoomVersion, Unverified, Verified};
+use wade_delivery::outside::{named_servers, outside_event};
+use wade_graph::{Citations, Draft, Membership, RoomVersion, Unauthorized, Unverified, Verified};
 use wade_protocol::{
     Extension,
     fast_join::{KeyHints, Offer},
 };
 use wade_resync::failure::{Failure, Result};
-use wade_rooms::{Arrival, Error, Outside};
+use wade_rooms::{Arrival, Error};
 use wade_tasks::Backoff;
 
 use super::Remote;
@@ -116,14 +116,6 @@ impl MembershipRequest {
         }
         Ok((draft, Citations { prev_events, auth_events, depth, origin_server_ts }))
     }
-}
-
-/// The servers that an invite's preview or the room's ID names. The inviter's may have left since.
-fn named_servers(room: &RoomId, outside: &Outside) -> Vec<OwnedServerName> {
-    let senders = (outside.stripped_state.iter())
-        .filter_map(|event| event.get_field::<OwnedUserId>("sender").ok().flatten());
-    let servers = senders.map(|sender| sender.server_name().to_owned());
-    servers.chain(room.server_name().map(Into::into)).collect()
 }
 
 impl Remote {
@@ -285,6 +277,11 @@ impl Remote {
         let event = event.map_err(|why| Failure::bad_answer(&server, why))?;
         Ok(Signed { server, version, event, key_hints: offer.key_hints })
     }
+}
+
+/// Our own refusal, after which no other server is asked.
+pub(super) fn refusal(why: &str) -> Failure {
+    Error::from(Unauthorized(why.to_owned())).into()
 }
 
 /// Leaves the sending to the conclusion, for an event that nobody is in a hurry over.

@@ -48,7 +48,7 @@ use self::{
 };
 use super::{
     Remote,
-    handshake::{MembershipRequest, Signed, countersigned},
+    handshake::{MembershipRequest, Signed, countersigned, refusal},
 };
 use crate::handshake_event;
 
@@ -475,10 +475,6 @@ fn sort_out(view: &View, events: Vec<Listed>) -> Result<(Vec<Listed>, Vec<Listed
         if view.has(event.hash)? { held.push(event) } else { lacking.push(event) }
     }
     Ok((held, lacking))
-}
-
-fn refusal(why: &str) -> Failure {
-    Error::from(Unauthorized(why.to_owned())).into()
 }
 
 fn is_overtaken(failure: &Failure) -> bool {

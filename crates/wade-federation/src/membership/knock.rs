@@ -11,7 +11,7 @@ use ruma::{
     api::federation::membership::{create_knock_event, prepare_knock_event},
     serde::Raw,
 };
-use wade_delivery::outside::{event_of, follows};
+use wade_delivery::outside::{event_of, follows, recorded_event};
 use wade_graph::{Membership, Pdu, RoomVersion};
 use wade_keys::{
     Route, WayIn,
@@ -27,7 +27,7 @@ use wade_tasks::spawn_worker;
 
 use super::{
     Remote,
-    handshake::{MembershipRequest, Signed, for_a_week, may_pass, sent_singly},
+    handshake::{MembershipRequest, Signed, for_a_week, may_pass, refusal, sent_singly},
 };
 use crate::handshake_event;
 use crate::preview::stripped_state;
@@ -75,7 +75,7 @@ impl Remote {
             let mut batch = Batch::default();
             batch.begin_knock(knock.clone());
             self.store.commit(batch).await?;
-            let outcome = self.send_knock(&knock, event).await;
+            let outcome = self.send_knock_if_news(&knock, event).await;
             if outcome.as_ref().is_err_and(may_pass) {
                 self.knock_later(knock);
             } else {
@@ -134,6 +134,14 @@ impl Remote {
         Ok(())
     }
 
+    /// The template may be from before a leave or a refusal, which a knock that is signed on it would undo.
+    async fn send_knock_if_news(&self, knock: &BegunKnock, event: &Pdu) -> Result<()> {
+        if !is_news(knock, event, self.record(&knock.room, &knock.user).await?.as_ref()) {
+            return Err(refusal("the user's membership has changed since this knock began"));
+        }
+        self.send_knock(knock, event).await
+    }
+
     async fn send_knock(&self, knock: &BegunKnock, event: &Pdu) -> Result<()> {
         let BegunKnock { room, resident, id, via, .. } = knock;
         let pdu = handshake_event::json(event);
@@ -142,7 +150,10 @@ impl Remote {
         let limits = Limits::up_to(sizes::EVENT_ANSWER);
         let answer = self.peer_clients.transport.send_within(resident, request, limits).await;
         let shown = stripped_state(answer.map_err(Failure::at(resident))?.knock_room_state);
-        let is_news = |present: Option<&MembershipRecord>| is_news(knock, event, present);
+        let is_news = |present: Option<&MembershipRecord>| {
+            is_news(knock, event, present)
+                || present.is_some_and(|it| beats_a_leave(knock, event, it))
+        };
         self.rooms.record_outside_if(is_news, event, shown, via.clone()).await?;
         let way = WayIn::outside(Route::Handshake, room, resident);
         if let Some(version) = self.rooms.get(room).map(|room| room.version())
@@ -171,4 +182,16 @@ fn is_news(knock: &BegunKnock, event: &Pdu, present: Option<&MembershipRecord>) 
         rival.and_then(|it| it.get_field("origin_server_ts").ok().flatten());
     follows(event, knock.replaces.as_deref(), present)
         || signed_at.is_some_and(|at| at < event.origin_server_ts())
+}
+
+/// Whether the `present` leave has crossed a knock that the room has taken. Resolution replays a kick first,
+/// and the user's own events by their dates.
+fn beats_a_leave(knock: &BegunKnock, event: &Pdu, present: &MembershipRecord) -> bool {
+    let cites_the_replaced =
+        |it: &Pdu| knock.replaces.as_ref().is_some_and(|id| it.auth_events().contains(id));
+    recorded_event(present).is_some_and(|(_, leave)| {
+        present.membership == Membership::Leave
+            && cites_the_replaced(&leave)
+            && (leave.sender() != knock.user || leave.origin_server_ts() < event.origin_server_ts())
+    })
 }

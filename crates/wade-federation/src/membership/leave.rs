@@ -14,7 +14,7 @@ use ruma::{
     api::federation::membership::{create_leave_event, prepare_leave_event},
 };
 use wade_delivery::outside::outside_event;
-use wade_graph::{Citations, Membership, Pdu, RoomVersion};
+use wade_graph::{Membership, Pdu};
 use wade_net::Limits;
 use wade_protocol::fast_join::Offer;
 use wade_resync::failure::{Failure, RemoteError, Result};
@@ -242,12 +242,7 @@ impl Remote {
         self.store.read(look_up).await
     }
 
-    /// Only the user's own clients see this event, so it needs no place in the room's graph.
     async fn unheard_leave(&self, wish: &MembershipRequest) -> Result<Pdu> {
-        let origin_server_ts = self.rooms.date_from_outside(&wish.room, &wish.user).await?;
-        let nowhere =
-            Citations { prev_events: vec![], auth_events: vec![], depth: 1, origin_server_ts };
-        let event = wish.draft().sign(RoomVersion::V11, Some(&wish.room), &nowhere, &self.identity);
-        Ok(event.map_err(wade_rooms::Error::from)?.into_pdu())
+        Ok(self.rooms.unheard_leave(&wish.room, wish.draft(), None).await?)
     }
 }

@@ -7,10 +7,17 @@
 
 use std::time::Duration;
 
-use ruma::{MilliSecondsSinceUnixEpoch, OwnedServerName, RoomId, UInt, UserId};
+use futures_util::future::join_all;
+use ruma::{
+    MilliSecondsSinceUnixEpoch, OwnedServerName, RoomId, UInt, UserId,
+    api::federation::event::get_event::v1 as get_event,
+};
 use tokio::time;
-use wade_graph::{Draft, Membership, Pdu, Slot};
-use wade_resync::failure::{Failure, RemoteError, Result};
+use wade_graph::{Draft, Membership, Pdu, Slot, Unverified};
+use wade_resync::{
+    failure::{Failure, RemoteError, Result},
+    peer_client::TEMPLATE_LIMITS,
+};
 use wade_rooms::MembershipRecord;
 use wade_store::{
     Batch, Store, StreamPosition,
@@ -178,7 +185,25 @@ impl Remote {
                 cited.contains(&sent.id)
                     || new <= usize::from(cites_authoriser && through == Through::OtherResidents)
             });
-        Ok(cited.len() > others && !is_known)
+        Ok(cited.len() > others && !is_known && !self.cites_a_lost_join(join, earlier).await)
+    }
+
+    /// We may have lost the note of a later join with a disk. The resident then counts us in, and serves it.
+    async fn cites_a_lost_join(&self, join: &Signed, earlier: &[SentJoin]) -> bool {
+        let Signed { server, version, event, .. } = join;
+        let is_new = |id: &&_| earlier.iter().all(|sent| !sent.auth_events.contains(id));
+        let are_joins = event.auth_events().iter().filter(is_new).map(|id| async move {
+            let request = get_event::Request::new(id.clone());
+            let answer = self.peer_clients.transport.send_within(server, request, TEMPLATE_LIMITS);
+            let cited = answer.await.ok().and_then(|it| Unverified::parse(*version, &it.pdu).ok());
+            // A resident that forges one gains nothing, since it could as well cite an earlier one.
+            cited.as_ref().map(Unverified::claimed).is_some_and(|it| {
+                it.id() == id
+                    && it.target() == event.target()
+                    && it.membership() == Some(Membership::Join)
+            })
+        });
+        join_all(Vec::from_iter(are_joins)).await.contains(&true)
     }
 
     /// A change of profile goes only to the rooms that the user is in by then.

@@ -125,17 +125,22 @@ impl Engine {
     /// An invitee's server that is outside the room believes only the inviter's that the invite has ended, or is back.
     fn tell_invitee(&mut self, change: &Change) -> Result<()> {
         use Membership::{Ban, Invite, Leave};
-        let Some((old, new)) = change.old.zip(change.new) else { return Ok(()) };
+        let Some((old, new)) = change.old.zip(change.new) else {
+            return self.repeat_invite(change);
+        };
         let (invite, end) = match old.membership.zip(new.membership) {
             Some((Invite, Leave | Ban)) => (old.event, new.event),
             Some((Leave | Ban, Invite)) => (new.event, old.event),
-            _ => return Ok(()),
+            _ => return self.repeat_invite(change),
         };
         let (invite, end) = (self.buffer.event(invite)?, self.buffer.event(end)?);
+        if invite.auth.contains(&end.index) {
+            return self.repeat_invite(change);
+        }
         let (us, enders) = (&*self.identity.server_name, end.sender().server_name());
         let news = if new.event == invite.index {
-            // Unless it is a new one, its end has lost in a resolution.
-            (!invite.auth.contains(&end.index)).then_some(&invite)
+            // Its end has lost in a resolution.
+            Some(&invite)
         } else {
             // One of ours that follows the invite is on its way there already.
             (enders != us || !end.auth.contains(&invite.index)).then_some(&end)
@@ -146,6 +151,31 @@ impl Engine {
             && !self.outbox.destinations.contains(server)
         {
             self.push_out_also_to(Some(server), news);
+        }
+        Ok(())
+    }
+
+    /// No event ends an invite that loses to its sender's ban or demotion, or brings it back. So we push the
+    /// invite itself, which has the invitee's server ask whether it stands.
+    fn repeat_invite(&mut self, change: &Change) -> Result<()> {
+        use Membership::{Invite, Join};
+        let (invite, is_back) = match [change.old, change.new].map(|it| it?.membership) {
+            [Some(Invite | Join), Some(Invite | Join)] => return Ok(()),
+            [Some(Invite), _] => (change.old, false),
+            [_, Some(Invite)] => (change.new, true),
+            _ => return Ok(()),
+        };
+        let Some(invite) = invite.map(|it| self.buffer.event(it.event)).transpose()? else {
+            return Ok(());
+        };
+        let us = &*self.identity.server_name;
+        if let Some(server) = invite.target().map(|user| user.server_name())
+            && !(is_back && self.buffer.is_uncommitted(&invite))
+            && invite.sender().server_name() == us
+            && server != us
+            && !self.outbox.destinations.contains(server)
+        {
+            self.push_out_also_to(Some(server), &invite);
         }
         Ok(())
     }

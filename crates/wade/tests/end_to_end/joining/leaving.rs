@@ -264,8 +264,7 @@ async fn a_knock_whose_resident_has_left_is_taken_back_through_the_founders_serv
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the knock stands")]
 async fn a_knock_whose_resident_has_left_is_taken_back_though_that_was_the_founders_server() {
     let membership = knock_taken_back_without_its_resident(true).await;
-    assert_eq!(membership, "leave", "known issue: the knock stands");
+    assert_eq!(membership, "leave", "the knock stands");
 }

@@ -7,7 +7,10 @@ use serde_json::json;
 use tokio::time::timeout;
 
 use super::{converge, has_membership, promote, public_room};
-use crate::harness::{Server, Speaks, User, World, escape, eventually};
+use crate::{
+    disks::{copy_disk, go_back_to},
+    harness::{Server, Speaks, User, World, escape, eventually},
+};
 
 async fn knockable_room(hub: &Server) -> (User, String) {
     let (ada, room) = public_room(hub).await;
@@ -255,6 +258,27 @@ async fn a_join_that_overtakes_a_rejection_is_ended_in_the_room() {
 }
 
 #[tokio::test]
+async fn a_join_that_is_resumed_from_an_old_disk_does_not_take_a_later_one_for_a_kick() {
+    let world = World::new();
+    let ((hub, gate), (mut home, home_gate)) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.gated_wade());
+    let (ada, bob) = tokio::join!(hub.user("ada"), home.user("bob"));
+    let room = ada.create_room(json!({ "preset": "private_chat" })).await;
+    ada.act(&room, "invite", &bob).await.ok();
+    home_gate.hold("/v1/send/");
+    gate.lose_answers("/send_join/");
+    assert_ne!(bob.try_join(&room, hub.name()).await.status, 200);
+    let copy = copy_disk(&world, &mut home).await;
+    gate.release();
+    let is_in = async || section(&bob, &room).await.filter(|&it| it == "join");
+    eventually("the join is made again", is_in).await;
+
+    go_back_to(&copy, &mut home).await;
+
+    eventually("the join is made once more", is_in).await;
+}
+
+#[tokio::test]
 async fn a_kick_that_follows_an_unanswered_join_ends_the_invite() {
     let world = World::new();
     let ((hub, gate), home) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
@@ -273,7 +297,6 @@ async fn a_kick_that_follows_an_unanswered_join_ends_the_invite() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a failed invite hides a knock")]
 async fn a_knock_is_still_shown_after_an_invite_that_failed() {
     let world = World::new();
     let (hub, (home, gate)) = tokio::join!(world.wade(), world.gated_wade());
@@ -286,7 +309,7 @@ async fn a_knock_is_still_shown_after_an_invite_that_failed() {
 
     has_membership(&ada, &room, &bob, "knock").await;
     let shown = section(&bob, &room).await;
-    assert_ne!(shown, Some("invite"), "known issue: a failed invite hides a knock");
+    assert_ne!(shown, Some("invite"), "a failed invite hides a knock");
     assert_eq!(shown, Some("knock"));
 }
 
@@ -315,7 +338,6 @@ async fn a_join_whose_answer_we_reject_is_not_signed_anew_when_it_is_repeated() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an invite that has lost is still shown")]
 async fn an_invite_that_loses_to_its_senders_ban_ends_though_we_are_not_in_the_room() {
     let world = World::new();
     let ((hub, hubs_gate), (other, others_gate), home) =
@@ -337,13 +359,10 @@ async fn an_invite_that_loses_to_its_senders_ban_ends_though_we_are_not_in_the_r
     eventually("the inviter is out", async || is_out(&mal).await).await;
     ada.content(&room, &format!("m.room.member/{}", bob.id)).await.refused(404, "M_NOT_FOUND");
     let ended = eventually("the invite has ended", async || is_out(&bob).await);
-    timeout(Duration::from_secs(5), ended)
-        .await
-        .expect("known issue: an invite that has lost is still shown");
+    timeout(Duration::from_secs(5), ended).await.expect("an invite that has lost is still shown");
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the room has a knock that its user is not shown")]
 async fn a_repeated_knock_that_crosses_a_leave_is_shown_as_the_room_has_it() {
     let world = World::new();
     let ((hub, gate), home) = tokio::join!(world.gated_wade(), world.wade());
@@ -366,5 +385,27 @@ async fn a_repeated_knock_that_crosses_a_leave_is_shown_as_the_room_has_it() {
     };
     timeout(Duration::from_secs(3), eventually("both agree", agree))
         .await
-        .expect("known issue: the room has a knock that its user is not shown");
+        .expect("the room has a knock that its user is not shown");
+}
+
+#[tokio::test]
+async fn a_repeated_knock_that_crosses_a_refusal_is_shown_as_the_room_has_it() {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated_wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(knockable_room(&hub), home.user("bob"));
+    assert!(knocks(&bob, &room, hub.name()).await);
+    gate.hold("/send_knock/");
+
+    let (has_knocked, ()) = tokio::join!(knocks(&bob, &room, hub.name()), async {
+        let is_sent = async || gate.waiting().into_iter().find(|it| it.contains("/send_knock/"));
+        eventually("the knock is sent", is_sent).await;
+        ada.act(&room, "kick", &bob).await.ok();
+        let is_out = async || section(&bob, &room).await.is_none().then_some(());
+        eventually("the refusal is shown", is_out).await;
+        gate.release();
+    });
+
+    assert!(has_knocked);
+    has_membership(&ada, &room, &bob, "knock").await;
+    assert_eq!(section(&bob, &room).await, Some("knock"));
 }
