@@ -1,7 +1,9 @@
 //! Whether a peer's word on a state lets in readers whom the event's known parents keep out.
 
+use ruma::events::StateEventType;
 use wade_graph::{
-    Entry, GraphMut, HistoryVisibility, Membership, Prefix, RoomState, RoomVersion, State, filled,
+    Edits, Entry, GraphMut, HistoryVisibility, Membership, Prefix, RoomState, RoomVersion, Slot,
+    State, filled,
 };
 
 use crate::full_state::full;
@@ -13,11 +15,26 @@ pub(crate) fn admits_more_readers<G: GraphMut>(
     known: State,
     told: State,
 ) -> Result<bool, G::Error> {
+    Ok(!edits_to_close(graph, version, known, told)?.is_empty())
+}
+
+/// The edits after which `told` does not. None of them admits anybody.
+pub(crate) fn edits_to_close<G: GraphMut>(
+    graph: &mut G,
+    version: RoomVersion,
+    known: State,
+    told: State,
+) -> Result<Edits, G::Error> {
     let possible = filled(graph, version, known, told)?;
+    let mut changes = possible.diff(&*graph, told, Prefix::MEMBERS)?;
+    changes.retain(|it| access(it.new) > access(it.old));
+    let mut edits = Edits::from_iter(changes.iter().map(|it| (it.slot, it.old)));
     let setting = |state| HistoryVisibility::in_state(&*graph, RoomState::Full(full(state)));
-    let changes = possible.diff(&*graph, told, Prefix::MEMBERS)?;
-    Ok(setting(told)? > setting(possible)?
-        || changes.iter().any(|it| access(it.new) > access(it.old)))
+    if setting(told)? > setting(possible)? {
+        let slot = Slot::of(StateEventType::RoomHistoryVisibility);
+        edits.insert(slot, possible.get(&*graph, slot)?);
+    }
+    Ok(edits)
 }
 
 #[derive(PartialEq, PartialOrd)]

@@ -505,6 +505,9 @@ impl Engine {
         let is_whole = self.extent_of_gap(participation)?.1 == 0 && outcome.added > 0;
         self.resume_branches()?;
         self.hand_backlog_to_backfill(participation)?;
+        if outcome.added > 0 {
+            self.close_disproved_rows(earlier_pages.clone(), history)?;
+        }
         // The end of a resync does the same.
         if is_whole && !self.join.is_partial() {
             self.replace_estimates(earlier_pages)?;

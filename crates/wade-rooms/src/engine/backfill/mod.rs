@@ -7,6 +7,7 @@ pub(super) mod backdated;
 pub(super) mod backlog;
 mod crossed_redactions;
 mod cut_off_rows;
+mod disproved;
 pub(super) mod excerpts;
 mod hidden_before;
 pub(super) mod history;

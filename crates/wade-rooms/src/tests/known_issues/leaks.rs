@@ -37,11 +37,10 @@ fn reads_a_secret_in_a_long_history(is_lied_to: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a lie about the state at a page stands")]
 fn a_false_state_at_a_page_opens_no_message_once_the_next_page_has_disproved_it() {
     assert!(!reads_a_secret_in_a_long_history(false));
     let reads = reads_a_secret_in_a_long_history(true);
-    assert!(!reads, "known issue: a lie about the state at a page stands");
+    assert!(!reads, "a lie about the state at a page stands");
 }
 
 /// The giver tells a state without the ban, which the next page has.
