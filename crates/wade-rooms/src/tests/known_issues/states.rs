@@ -82,7 +82,6 @@ fn a_server_that_joined_after_a_gap_ends_with_the_arbiters_state() {
 
 /// The others have settled on the state without the ban while we were out.
 #[test]
-#[should_panic(expected = "known issue: a guess from before a rejoin outlasts it")]
 fn a_server_that_joins_again_gives_up_its_own_state_behind_a_lost_parent() {
     let (mut scene, survivor) = is_told_of_a_gap(true);
     let Scene { server, model } = &mut scene;
@@ -99,6 +98,6 @@ fn a_server_that_joins_again_gives_up_its_own_state_behind_a_lost_parent() {
 
     assert!(
         scene.state() == without_ban(&scene.model, &scene.model.current()),
-        "known issue: a guess from before a rejoin outlasts it"
+        "a guess from before a rejoin outlasts it"
     );
 }

@@ -71,7 +71,8 @@ impl View {
     /// The state at our join is not among them: there one honest witness must be enough, whoever contradicts it.
     fn state_behind_gap(&self, event: &Event) -> Result<Option<State>> {
         let is_behind_gap = !self.status.state.is_partial()
-            && self.behind_state_at_join(&[event.index])?.is_empty()
+            && (self.is_earlier_guess(event)?
+                || self.behind_state_at_join(&[event.index])?.is_empty())
             && self.states_of_parents(event, known_state_after)?.len() < event.prev_events().len();
         Ok(self.meta(event.index)?.supplied_state.filter(|_| is_behind_gap))
     }
@@ -86,12 +87,24 @@ impl View {
         trust: Trust,
     ) -> Result<Option<State>> {
         let Some(ours) = self.state_behind_gap(event)? else { return Ok(None) };
+        // A newcomer would have our resident's state in place of such a guess, even if that is plain.
+        let is_trusted =
+            trust == Trust::Vouched || self.is_resident(source) && self.is_earlier_guess(event)?;
         let gives_way = ours.digest(self)? != told.digest(self)?
             && self.arbiters()?.iter().any(|it| it == source)
             && !self.erases_what_parents_have(event, told)?
-            && (trust == Trust::Vouched && self.outranks_every_other(source)?
+            && (is_trusted && self.outranks_every_other(source)?
                 || self.needs_no_guarding(event, told)?);
         Ok(gives_way.then_some(ours))
+    }
+
+    /// Whether our state before `event` is a guess from an earlier stay. The state at our rejoin may derive
+    /// from it, but that does not make it a witness's word.
+    fn is_earlier_guess(&self, event: &Event) -> Result<bool> {
+        let (meta, present) = (self.meta(event.index)?, self.status.log_end.participation());
+        Ok(meta.grounds.told.is_none()
+            && !meta.below_join
+            && meta.log_index.is_some_and(|row| row.participation() < present))
     }
 
     /// One of several equals could otherwise drop the others' promotions.
