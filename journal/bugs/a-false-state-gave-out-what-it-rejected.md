@@ -1,4 +1,4 @@
-# A false state gave out a message that it rejected (fixed in part)
+# A false state gave out a message that it rejected
 
 **Found by** the simulator (seed 211, in 2 of 8 schedules).
 
@@ -9,6 +9,7 @@ The banned server asked for the message and got it whole, 17 s before a witness 
 
 **The fix.** It is withheld too, unless our own user sent it. A peer that asks for it by its ID has the witnesses asked at once.
 
-**What is left.** If the false state rejects the ban but accepts the message, the banned server still gets it in an open room. Rejected removals are remembered only under partial state.
+**If the false state rejected the ban but accepted the message,** the banned server still got it in an open room, since rejected removals were remembered only under partial state. Now they are until the witnesses are heard.
+So a removal that is rightly rejected, and that its own auth events allow, can keep us from passing messages on for that long: two minutes at most.
 
-**The tests.** `a_message_that_one_peers_state_rejects_is_withheld_until_a_witness_is_heard`. `a_ban_that_one_peers_state_rejects_closes_the_messages_that_it_accepts` is expected to fail.
+**The tests.** `a_message_that_one_peers_state_rejects_is_withheld_until_a_witness_is_heard`, `a_ban_that_one_peers_state_rejects_closes_the_messages_that_it_accepts` and `a_rejected_ban_closes_nothing_once_the_witnesses_are_heard`.

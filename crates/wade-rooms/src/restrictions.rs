@@ -19,7 +19,8 @@ pub(crate) struct Restrictions {
     /// Those that are pending or shelved.
     pub(crate) waiting: Unsettled,
     /// Those that only partial state has rejected, which a forgery may have brought about. Here too
-    /// are the kicks and bans that it has undone, and all those of our own users.
+    /// are the kicks and bans that it has undone, and all those of our own users. Under full state, those
+    /// that it rejects are here until the witnesses are heard.
     pub(crate) rejected: Unsettled,
 }
 

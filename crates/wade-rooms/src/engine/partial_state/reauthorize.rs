@@ -431,6 +431,7 @@ impl Engine {
         } else {
             self.reconcile(event, Finding::Verdict { verdict, earlier })?;
         }
+        self.keep_if_one_peer_rejects(event)?;
         if (earlier, verdict) == (Some(Verdict::Accepted), Verdict::Rejected) {
             // It is no longer a head, and what follows it may well be rejected too.
             let server = Prefix::server(event.sender().server_name());
@@ -472,6 +473,7 @@ impl Engine {
             self.weigh_crossed_redactions(self.heads.indexes().collect(), old, current)?;
         }
         self.turn_full(&reauth.without_state)?;
+        self.review_rejected_restrictions()?;
         self.add_hidden_destinations()?;
         self.check_all_bridges()?;
         if self.clear_shelf() {

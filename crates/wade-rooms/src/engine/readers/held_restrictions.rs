@@ -150,6 +150,7 @@ impl Engine {
             && (!self.buffer.meta(event.index)?.below_join
                 || self.last_bridge().is_some()
                 || self.buffer.is_from_outside(event.index)?);
+        self.keep_if_one_peer_rejects(event)?;
         let (is_final, held) =
             (self.buffer.meta(event.index)?.is_rejected(), &mut self.restrictions);
         // Until a costly fork is resolved, the current state may lack even an accepted one.
@@ -165,6 +166,18 @@ impl Engine {
             held.keep_until_full_state(event);
         } else if verdict == Verdict::Accepted && target.is_some() && !is_ours {
             held.recent_removals.extend(event.entry());
+        }
+        Ok(())
+    }
+
+    /// Until the witnesses are heard, even a full state may reject `event` only by its source's lie.
+    pub(crate) fn keep_if_one_peer_rejects(&mut self, event: &Event) -> Result<()> {
+        if self.supplied.awaits_witnesses()
+            && let meta = self.buffer.meta(event.index)?
+            && meta.is_rejected()
+            && !meta.fails_auth_events
+        {
+            self.restrictions.keep_until_full_state(event);
         }
         Ok(())
     }
@@ -211,10 +224,20 @@ impl Engine {
         Ok(())
     }
 
+    /// After a re-authorization, only what that has rejected may still be in doubt.
+    pub(crate) fn review_rejected_restrictions(&mut self) -> Result<()> {
+        let Record::V1 { rejected, .. } = &*self.restrictions.saved;
+        let rejected = rejected.clone();
+        self.restrictions.forget_rejected();
+        rejected
+            .into_iter()
+            .try_for_each(|it| self.keep_if_one_peer_rejects(&*self.buffer.event(it)?))
+    }
+
     /// An event can stop waiting without a verdict, in several ways. So each turn goes round the list
     /// as far as the next one that does still wait.
     pub(crate) fn prune_restrictions(&mut self) -> Result<()> {
-        if !self.join.is_partial() {
+        if !self.join.is_partial() && !self.supplied.awaits_witnesses() {
             self.restrictions.forget_rejected();
         }
         while !self.current.is_interim()

@@ -165,10 +165,21 @@ fn a_message_that_one_peers_state_rejects_is_withheld_until_a_witness_is_heard()
 }
 
 #[test]
-#[should_panic(expected = "known issue: a ban that a false state rejects closes nothing")]
 fn a_ban_that_one_peers_state_rejects_closes_the_messages_that_it_accepts() {
     let (_, server, secret) = a_ban_by_a_hidden_moderator(FOUNDER);
 
     let is_withheld = !server.serves("far", &secret);
-    assert!(is_withheld, "known issue: a ban that a false state rejects closes nothing");
+    assert!(is_withheld, "a ban that a false state rejects closes nothing");
+}
+
+#[test]
+fn a_rejected_ban_closes_nothing_once_the_witnesses_are_heard() {
+    let (_, mut server, secret) = a_ban_by_a_hidden_moderator(FOUNDER);
+    server.restart();
+    assert!(!server.serves("far", &secret) && server.serves("rogue", &secret));
+
+    server.engine.stop_awaiting_witnesses();
+    server.run();
+
+    assert!(server.serves("far", &secret));
 }
