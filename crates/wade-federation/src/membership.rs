@@ -63,6 +63,7 @@ pub struct Remote {
     /// rejection takes its turn among them.
     entries: RoomLocks,
     refusals: join::Refusals,
+    rejected_joins: join::RejectedJoins,
     late_joins: (mpsc::UnboundedSender<BegunJoin>, Arc<Mutex<mpsc::UnboundedReceiver<BegunJoin>>>),
     backfills: RoomLocks,
     /// Told of each room whose join's feed has added history.
@@ -109,6 +110,7 @@ impl Remote {
             joins,
             entries: RoomLocks::default(),
             refusals: join::Refusals::new(),
+            rejected_joins: join::RejectedJoins::new(),
             late_joins: (late_sender, Mutex::new(late_receiver).into()),
             backfills,
             fed: broadcast::Sender::new(backfill::MOST_FED_AT_ONCE),

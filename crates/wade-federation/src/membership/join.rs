@@ -8,6 +8,7 @@ mod flow;
 mod handover;
 mod later;
 mod own_parents;
+mod rejected;
 mod resume;
 mod server_list;
 mod sweep;
@@ -15,6 +16,7 @@ mod unanswered;
 
 use std::time::{Duration, Instant};
 
+use futures_util::TryFutureExt;
 use ruma::{
     CanonicalJsonObject, MilliSecondsSinceUnixEpoch, OwnedServerName, OwnedUserId, RoomId,
     ServerName, UserId, api::federation::membership::create_join_event, events::StateEventType,
@@ -37,7 +39,6 @@ use wade_store::{
 };
 use wade_tasks::{joined, spawn};
 
-pub(super) use self::handover::Refusals;
 pub(crate) use self::later::is_contested;
 use self::{
     fast_join::Prefetch,
@@ -46,6 +47,7 @@ use self::{
     resume::{Through, is_given_up, may_have_been_taken},
     unanswered::Unanswered,
 };
+pub(super) use self::{handover::Refusals, rejected::RejectedJoins};
 use super::{
     Remote,
     handshake::{MembershipRequest, Signed, countersigned, refusal},
@@ -213,8 +215,13 @@ impl Remote {
             unanswered.offer(self.up_to_date_offer(wish, server)).await
         };
         let asked = Instant::now();
-        let conclude = |sent| self.enter(sent, &via, asked, departure);
+        let conclude = |sent: Sent| {
+            let signed = sent.signed.clone();
+            self.enter(sent, &via, asked, departure)
+                .inspect_err(|failure| self.rejected_joins.note(signed, failure))
+        };
         let send_one = |signed: Signed| async move {
+            self.check_worth_sending(&signed, flow).await?;
             if self.has_left_since(&join.room, &join.user, departure).await?
                 || self.may_undo_a_kick(&signed, earlier, Through::AnyResident).await?
             {
@@ -302,11 +309,7 @@ impl Remote {
             answer,
             prefetch,
         } = sent;
-        let blame = |failure| match failure {
-            Failure::Room(Error::Store(_) | Error::PartialState) => failure,
-            Failure::Room(error) => Failure::bad_answer(&resident, error),
-            _ => failure,
-        };
+        let blame = |failure| blame(&resident, failure);
         let id = join.room_id().to_owned();
         self.correct_version(&join, version).await?;
         let prepare = || self.rooms.prepare(&id, version);
@@ -475,6 +478,15 @@ fn sort_out(view: &View, events: Vec<Listed>) -> Result<(Vec<Listed>, Vec<Listed
         if view.has(event.hash)? { held.push(event) } else { lacking.push(event) }
     }
     Ok((held, lacking))
+}
+
+/// What the room refuses of an answer is the fault of its `resident`.
+fn blame(resident: &ServerName, failure: Failure) -> Failure {
+    match failure {
+        Failure::Room(Error::Store(_) | Error::PartialState) => failure,
+        Failure::Room(error) => Failure::bad_answer(resident, error),
+        _ => failure,
+    }
 }
 
 fn is_overtaken(failure: &Failure) -> bool {

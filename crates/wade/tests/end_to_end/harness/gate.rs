@@ -141,6 +141,10 @@ impl Gate {
         self.proxy.lies.send_modify(|lies| lies.push((pattern.to_owned(), Arc::new(lie))));
     }
 
+    pub(crate) fn stop_falsifying(&self) {
+        self.proxy.lies.send_modify(Vec::clear);
+    }
+
     /// Every request so far, held or not, as in `GET /_matrix/key/v2/server`.
     pub(crate) fn requests(&self) -> Vec<String> {
         self.proxy.seen.borrow().clone()

@@ -314,7 +314,6 @@ async fn a_knock_is_still_shown_after_an_invite_that_failed() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: each join whose answer we reject shows in the room")]
 async fn a_join_whose_answer_we_reject_is_not_signed_anew_when_it_is_repeated() {
     let world = World::new();
     let ((hub, gate), home) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
@@ -331,10 +330,10 @@ async fn a_join_whose_answer_we_reject_is_not_signed_anew_when_it_is_repeated() 
         joins.push(ada.state(&room).await.remove(&("m.room.member".into(), bob.id.clone())));
     }
 
-    assert!(
-        joins[0] == joins[1],
-        "known issue: each join whose answer we reject shows in the room"
-    );
+    assert!(joins[0] == joins[1], "each join whose answer we reject shows in the room");
+    gate.stop_falsifying();
+    bob.join(&room, hub.name()).await;
+    ada.sees(&room, &bob.say(&room, "At last").await).await;
 }
 
 #[tokio::test]
@@ -408,4 +407,26 @@ async fn a_repeated_knock_that_crosses_a_refusal_is_shown_as_the_room_has_it() {
     assert!(has_knocked);
     has_membership(&ada, &room, &bob, "knock").await;
     assert_eq!(section(&bob, &room).await, Some("knock"));
+}
+
+#[tokio::test]
+async fn an_invite_that_failed_is_not_shown_unless_the_room_has_an_earlier_one() {
+    let world = World::new();
+    let (hub, (home, gate)) = tokio::join!(world.wade(), world.gated_wade());
+    let ((ada, shared), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    bob.join(&shared, hub.name()).await;
+    let room = ada.create_room(json!({ "preset": "private_chat" })).await;
+
+    for expected in [None, Some("invite")] {
+        gate.lose_answers("/invite/");
+        let invite = json!({ "user_id": bob.id, "reason": "Do come" });
+        assert_ne!(ada.post(&format!("/rooms/{room}/invite"), invite).await.status, 200);
+        assert_eq!(section(&bob, &room).await, expected);
+        gate.release();
+        ada.act(&room, "invite", &bob).await.ok();
+        assert_eq!(section(&bob, &room).await, Some("invite"));
+    }
+
+    bob.join(&room, hub.name()).await;
+    ada.sees(&room, &bob.say(&room, "Here I am").await).await;
 }
