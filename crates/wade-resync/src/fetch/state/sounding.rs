@@ -11,12 +11,15 @@ use std::{
 use ruma::{OwnedEventId, OwnedServerName, ServerName};
 
 const AT_ONCE: usize = 64;
+/// Each server that is sounded in vain makes room for two more that have never been, up to this many.
+const MOST_AT_ONCE: usize = 512;
 pub(crate) const TIME_TO_BEGIN: Duration = Duration::from_secs(90);
 
 #[derive(Default)]
 pub(super) struct Sounding {
     unasked: VecDeque<OwnedServerName>,
     awaited: BTreeSet<OwnedServerName>,
+    sounded_in_vain: BTreeSet<OwnedServerName>,
     /// Those whose answers have begun, and that have not had a turn since.
     ready: BTreeSet<OwnedServerName>,
     /// The event to ask about. A list is costly to make, so there is none from an answer until the next timeout.
@@ -38,7 +41,11 @@ impl Sounding {
 
     /// A server to ask now, and about which event.
     pub(super) fn next(&mut self) -> Option<(OwnedServerName, OwnedEventId)> {
-        let event = self.event.as_ref().filter(|_| self.awaited.len() < AT_ONCE)?;
+        let at_once = match self.sounded_in_vain.contains(self.unasked.front()?) {
+            true => AT_ONCE,
+            false => MOST_AT_ONCE.min(AT_ONCE + 2 * self.sounded_in_vain.len()),
+        };
+        let event = self.event.as_ref().filter(|_| self.awaited.len() < at_once)?;
         let server = self.unasked.pop_front()?;
         self.awaited.insert(server.clone());
         Some((server, event.clone()))
@@ -46,7 +53,11 @@ impl Sounding {
 
     /// Says whether `server` has become ready.
     pub(super) fn record(&mut self, server: &ServerName, has_begun: bool) -> bool {
-        let Some(server) = self.awaited.take(server).filter(|_| has_begun) else { return false };
+        let Some(server) = self.awaited.take(server) else { return false };
+        if !has_begun {
+            self.sounded_in_vain.insert(server);
+            return false;
+        }
         self.event = None;
         self.ready.insert(server)
     }

@@ -196,10 +196,9 @@ fn a_resident_that_has_failed_once_is_not_waited_for_again_at_every_boundary_eve
 }
 
 #[test]
-#[should_panic(expected = "known issue: hundreds of stalling servers keep a room partial")]
 fn a_thousand_stalling_servers_do_not_delay_the_first_state_by_ten_minutes() {
     let stalls = |_| (Outcome::TimedOut, true);
     let is_in_time = |it| time_to_first_state(("s", 1000), it, Duration::ZERO, stalls).is_some();
     let are_all = (0..1000).all(is_in_time);
-    assert!(are_all, "known issue: hundreds of stalling servers keep a room partial");
+    assert!(are_all, "hundreds of stalling servers keep a room partial");
 }
