@@ -16,6 +16,7 @@ mod question;
 mod repeated_join;
 mod senders;
 mod sighting;
+mod single_events;
 mod snapshot;
 mod stages;
 mod state;

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
 use ruma::{EventId, api::federation::event::get_room_state};
+use tokio::time::Instant;
 use wade_graph::{Event, EventHash, EventIndex, FullState, Graph, Trust};
 use wade_keys::{Route, verify::Awaited};
 use wade_rooms::{Arrival, Comparison, Error, Lacking, Room, RoomLocks, StateIds, View};
@@ -17,12 +18,6 @@ use crate::{
 
 /// When one in this many of a state's events is lacking, they are all asked for at once.
 const WORTH_THE_WHOLE: usize = 10;
-/// If a server cannot give them at once, up to this many are asked for one by one. Synapse answers
-/// ten such requests a second, so for more it is better to try other servers soon.
-const WORTH_FETCHING_SINGLY: usize = 20_000;
-const SINGLY_PER_ATTEMPT: usize = 500;
-/// No other server may do better, so each attempt still gets somewhere.
-const SINGLY_IN_PASSING: usize = 100;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Heard {
@@ -270,12 +265,13 @@ impl PeerClient {
         if lacks_much(&outcome) {
             let is_second = self.whole_states().is_taken(self.room.id());
             let turn = self.whole_states().take(self.room.id()).await;
+            let asked = Instant::now();
             if (!is_second || lacks_much(&attempt().await?))
                 && let Err(failure) = self.load_state(event, 2 * timeout).await
             {
                 drop(turn);
                 if is_too_much_for_it(&failure)
-                    && self.fetch_some_singly(state).await.is_ok()
+                    && self.fetch_some_singly(state, asked.elapsed()).await.is_ok()
                     && let whole @ Ok(_) = attempt().await?
                 {
                     return Ok(whole);
@@ -289,19 +285,6 @@ impl PeerClient {
             outcome = attempt().await?;
         }
         Ok(outcome)
-    }
-
-    /// Stores some of the events of `state` that the room lacks. The next attempt goes on from there,
-    /// and may be made of another server.
-    async fn fetch_some_singly(&self, state: &Arc<StateIds>) -> Result<()> {
-        let state = state.clone();
-        let lacking = self.room.read(move |view| view.not_held(&state)).await?;
-        let some = lacking
-            .iter()
-            .take(share_of_an_attempt(lacking.len()))
-            .map(EventHash::event_id)
-            .collect();
-        self.hold(self.fetch(some).await?).await
     }
 
     pub(super) fn whole_states(&self) -> &RoomLocks {
@@ -326,28 +309,4 @@ impl PeerClient {
 fn is_too_much_for_it(failure: &Failure) -> bool {
     matches!(failure, Failure::Peer(_, wade_net::Error::TimedOut))
         || failure.anybodys_refusal().is_some_and(|it| it.status.is_server_error())
-}
-
-fn share_of_an_attempt(lacking: usize) -> usize {
-    if lacking > WORTH_FETCHING_SINGLY { SINGLY_IN_PASSING } else { SINGLY_PER_ATTEMPT }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::share_of_an_attempt;
-
-    #[test]
-    fn a_huge_state_that_nobody_serves_whole_is_fetched_in_the_end() {
-        let attempt = |lacking: usize, _| lacking.saturating_sub(share_of_an_attempt(lacking));
-        assert_eq!((0..2000).fold(200_000, attempt), 0);
-    }
-
-    /// Each attempt first has a server list the whole state and fail to give it, which takes seconds.
-    #[test]
-    #[should_panic(expected = "known issue: a huge state that nobody serves whole takes hours")]
-    fn a_huge_state_that_nobody_serves_whole_is_fetched_in_a_hundred_attempts() {
-        let attempt = |lacking: usize, _| lacking.saturating_sub(share_of_an_attempt(lacking));
-        let left = (0..100).fold(200_000, attempt);
-        assert!(left == 0, "known issue: a huge state that nobody serves whole takes hours");
-    }
 }
