@@ -23,7 +23,6 @@ A model wrote these expected failures. Models had found the bugs, most of them w
 | `MAX_REVIEWED`. The told state stays wrong, though in this story the current state ends right. | `a_member_keeps_no_loser_by_telling_many_more_states_before_its_winner_reaches_us` |
 | `MAX_WAITING_DISPUTES` | `every_witness_that_disputes_our_state_is_heard` |
 | At the greatest depth only a clock says what is older than our join. | `a_postdated_ancestor_of_our_join_is_no_news_though_its_parent_never_comes` |
-| The pause between searches stops growing at two minutes. | `a_parent_that_has_been_lost_for_a_day_is_asked_for_less_often_than_at_first` |
 
 ## What did not reproduce
 

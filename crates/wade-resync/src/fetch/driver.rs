@@ -89,6 +89,7 @@ pub(super) struct Driver {
     wants: OrdMap<OwnedEventId, MissingEvent>,
     boundary_events: OrdMap<OwnedEventId, OwnedServerName>,
     resync: Option<Resync>,
+    pending: usize,
 
     /// When we may next turn to the history, and the pause that ends then.
     history: (Instant, Duration),
@@ -138,6 +139,7 @@ impl Driver {
             wants: OrdMap::new(),
             boundary_events: OrdMap::new(),
             resync: None,
+            pending: 0,
             history: (Instant::now(), Duration::ZERO),
             reviewed: Instant::now(),
             tasks: JoinSet::new(),
@@ -255,6 +257,9 @@ impl Driver {
     fn observe(&mut self, mut status: Status) {
         if !lacks_something(&status) {
             (status.missing, status.boundary_events) = Default::default();
+        }
+        if std::mem::replace(&mut self.pending, status.pending) < status.pending {
+            self.sources.last_hope = Some(Instant::now());
         }
         self.gaps.expect_refusals(!status.is_live() && status.resync.is_none());
         if status.boundary_events.is_empty() && status.resync.is_none() {

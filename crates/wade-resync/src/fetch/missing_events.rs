@@ -205,7 +205,10 @@ impl Gaps {
         sources: &mut Sources,
     ) -> Vec<Effect> {
         match input {
-            Input::Wanted(event, want) => self.begin(now, event, want),
+            Input::Wanted(event, want) => {
+                sources.last_hope = Some(now);
+                self.begin(now, event, want);
+            }
             Input::Met(event) => {
                 self.searches.remove(&event);
                 self.agenda.remove(&event);
@@ -224,6 +227,12 @@ impl Gaps {
                 continue;
             }
             effects.extend(self.strand(now, &event));
+            if let Some(search) = self.searches.get(&event)
+                && sources.deserve_a_rest(now, search.last_asked)
+            {
+                self.agenda.set(&event, now + search.pause(now));
+                continue;
+            }
             if self.awaits_shared_turn(now, &event) {
                 continue;
             }
@@ -336,6 +345,7 @@ impl Gaps {
         }
         self.gaps_in_flight += usize::from(!matches!(question, Question::Event(..)));
         search.attempts += 1;
+        search.last_asked = Some(now);
         search.outstanding.push(server.clone());
         *self.in_flight.entry(server.clone()).or_default() += 1;
         self.total_in_flight += 1;
@@ -384,6 +394,8 @@ impl Gaps {
         self.release(now, &server);
         if is_last_resort {
             return;
+        } else if !matches!(outcome, Outcome::Refused) {
+            sources.last_hope = Some(now);
         }
         if let Some(search) = self.searches.get_mut(&wanted) {
             search.outstanding.retain(|asked| *asked != server);

@@ -1,11 +1,18 @@
 //! Whom to ask about a room, once the obvious server has not helped.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 use ruma::{OwnedServerName, ServerName};
 use wade_rooms::Status;
 
 const MAX_FAVOURITES: usize = 4;
+
+/// However long nothing has changed, a search could have gone round all servers this often at its present pace.
+const ROUNDS_IN_A_LULL: u32 = 32;
+const LONGEST_REST: Duration = Duration::from_hours(1);
 
 pub struct Sources {
     /// The resident and the join's `via` at first, and later whoever has been answering.
@@ -24,6 +31,8 @@ pub struct Sources {
     presumed: Vec<OwnedServerName>,
     /// The servers that have gone, as last listed. They are asked for single events and nothing else.
     pub(super) former: Vec<OwnedServerName>,
+    /// When an event last began to wait, or a member last did anything but deny what we asked for.
+    pub(super) last_hope: Option<Instant>,
 }
 
 impl Sources {
@@ -46,6 +55,7 @@ impl Sources {
             goes_by_rank: false,
             presumed,
             former: Vec::new(),
+            last_hope: None,
         };
         via.iter().for_each(|server| sources.answered(server));
         sources
@@ -66,6 +76,17 @@ impl Sources {
 
     pub(super) fn members(&self) -> &[OwnedServerName] {
         &self.members
+    }
+
+    /// Whether a search that last asked at `asked` should let its turn pass, since all have been denying it for
+    /// hours. While a member is out of reach none does, so that it is asked soon after its return.
+    pub(super) fn deserve_a_rest(&self, now: Instant, asked: Option<Instant>) -> bool {
+        let servers = (self.members.len() + self.former.len()).max(1) as u32;
+        self.last_hope.filter(|&hope| now > hope + LONGEST_REST).zip(asked).is_some_and(
+            |(hope, asked)| {
+                now < asked + LONGEST_REST.min((now - hope) / ROUNDS_IN_A_LULL / servers)
+            },
+        )
     }
 
     pub(super) fn is_via(&self, server: &OwnedServerName) -> bool {

@@ -360,6 +360,10 @@ impl StateSearches {
         sources: &mut Sources,
     ) -> Option<Request> {
         let search = self.searches.get(&event)?;
+        if self.resync.is_none() && sources.deserve_a_rest(now, search.last_asked[lane as usize]) {
+            self.pause(now, lane, &event, 1);
+            return None;
+        }
         // Of those that wait together the least tried goes first, and not always the same.
         let look_again = now + LOOK_AGAIN + Duration::from_nanos(search.failures() as u64);
         if self.must_wait(now, lane, search, sources)
@@ -406,6 +410,9 @@ impl StateSearches {
             return None;
         };
         let timeout = search.timeout(lane);
+        if search.last_asked[lane as usize].replace(now).is_none() {
+            sources.last_hope = Some(now);
+        }
         call.sounding.has_had_its_turn(&server);
         self.is_joins_turn[lane as usize] = self.is_premature(&event);
         self.in_flight[lane as usize].insert(event.clone());
@@ -449,6 +456,9 @@ impl StateSearches {
         sources: &mut Sources,
     ) -> Option<Effect> {
         self.in_flight[lane as usize].remove(&event);
+        if !matches!(outcome, Outcome::Denied | Outcome::DeniedThoughAllowed) {
+            sources.last_hope = Some(now);
+        }
         match outcome {
             Outcome::Supplied => {
                 sources.answered(&server);

@@ -47,6 +47,7 @@ pub(super) struct Search {
     /// The most time that it gives a slow room to come to the event in its own queue.
     pub(super) for_the_room: Option<Range<Instant>>,
     pub(super) attempts: u32,
+    pub(super) last_asked: Option<Instant>,
     pub(super) tried: Vec<OwnedServerName>,
     pub(super) outstanding: Vec<OwnedServerName>,
     pub(super) first_denied: Option<Instant>,
@@ -71,6 +72,7 @@ impl Search {
             since: now,
             for_the_room: None,
             attempts: 0,
+            last_asked: None,
             tried,
             outstanding,
             first_denied: None,

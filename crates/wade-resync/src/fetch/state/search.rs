@@ -29,6 +29,8 @@ pub(crate) const FAILING: Duration = Duration::from_secs(300);
 
 pub(super) struct Search {
     pub(super) began: Instant,
+    /// By [`Lane`].
+    pub(super) last_asked: [Option<Instant>; 2],
     origin: OwnedServerName,
     /// By [`Lane`].
     attempts: [Attempts; 2],
@@ -66,6 +68,7 @@ impl Search {
             Default::default();
         Self {
             began,
+            last_asked: [None; 2],
             origin,
             attempts,
             failures,

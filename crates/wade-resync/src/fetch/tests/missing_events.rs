@@ -534,7 +534,6 @@ fn a_removed_server_that_all_refuse_soon_asks_seldom_until_it_is_back() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the search for a lost parent never slows down")]
 fn a_parent_that_has_been_lost_for_a_day_is_asked_for_less_often_than_at_first() {
     let mut story = Story::in_a_big_room();
     story.want("parent", NeededAs::Parent, "child");
@@ -546,5 +545,16 @@ fn a_parent_that_has_been_lost_for_a_day_is_asked_for_less_often_than_at_first()
     let [_, early, _, late] = [1, 1, 22, 1].map(&mut requests_in);
 
     assert!(early > 0);
-    assert!(late <= early / 2, "known issue: the search for a lost parent never slows down");
+    assert!(late <= early / 2, "the search for a lost parent never slows down");
+}
+
+#[test]
+fn the_search_for_a_parent_keeps_its_pace_through_an_outage_of_a_day() {
+    let mut story = Story::in_a_big_room();
+    story.want("parent", NeededAs::Parent, "child");
+    story.frustrate(Duration::from_hours(24), || Outcome::Unreachable);
+
+    let effects = story.frustrate(10 * LONGEST_PAUSE, || Outcome::Refused);
+
+    assert!(effects.iter().filter(|it| matches!(it, Effect::Ask(_))).count() >= 10);
 }

@@ -130,3 +130,19 @@ fn a_state_that_never_verifies_is_sought_at_the_join_too_but_the_join_is_never_s
     assert!(effects.contains(&ask("join", "via")));
     assert!(!effects.contains(&Effect::SetAside(event("join"))));
 }
+
+#[test]
+fn after_a_day_a_state_is_asked_for_less_often_if_it_is_denied_but_not_in_an_outage() {
+    for (outcome, slows) in [(Outcome::Denied, true), (Outcome::Failed, false)] {
+        let mut story = Story::new(sources(&["resident"], &["a", "b", "origin"]));
+        story.boundary_event("child", "origin");
+        let requests_in = |hours| {
+            let effects = story.frustrate(Duration::from_hours(hours), outcome);
+            effects.iter().filter(|it| matches!(it, Effect::Ask(_))).count()
+        };
+
+        let [_, early, _, late] = [1, 1, 22, 1].map(requests_in);
+
+        assert_eq!(late <= early / 2, slows, "{outcome:?}: {early}, then {late}");
+    }
+}
