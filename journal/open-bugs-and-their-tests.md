@@ -18,7 +18,6 @@ A model wrote these expected failures. Models had found the bugs, most of them w
 | `WIDEST_CUT` | `the_pages_of_an_excerpt_have_every_branch_however_wide_it_is` |
 | `MAX_APPLIED` | `a_message_is_shown_however_many_member_events_of_its_sender_our_state_lacks` |
 | At the greatest depth only a clock says what is older than our join. | `a_postdated_ancestor_of_our_join_is_no_news_though_its_parent_never_comes` |
-| The pause between searches stops growing at two minutes. | `a_parent_that_has_been_lost_for_a_day_is_asked_for_less_often_than_at_first` |
 
 ## What did not reproduce
 
