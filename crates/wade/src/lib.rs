@@ -100,7 +100,11 @@ enum Configured {
         room: Option<ruma::OwnedRoomId>,
     },
     /// Move a stopped server from SQLite to the PostgreSQL database at `storage.url`.
-    Migrate,
+    Migrate {
+        /// Give up the rows whose keys are too long for PostgreSQL, instead of failing.
+        #[arg(long)]
+        without_long_keys: bool,
+    },
 }
 
 /// Does what the command line asks.
@@ -138,7 +142,7 @@ fn run_with(settings: Settings, command: Configured) -> Result<()> {
         Configured::SignAnyway { room } => {
             runtime.block_on(catching_up::sign_anyway(&settings, room))
         }
-        Configured::Migrate => migrate::migrate(&settings),
+        Configured::Migrate { without_long_keys } => migrate::migrate(&settings, without_long_keys),
     };
     // Whatever was acknowledged is on disk, so unfinished background work is not worth a wait.
     runtime.shutdown_timeout(Duration::from_secs(1));

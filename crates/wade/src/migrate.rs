@@ -1,6 +1,6 @@
 //! `wade migrate`: moves a stopped server from SQLite to PostgreSQL.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use wade_store::{
     Sqlite, SqliteFile, Store,
@@ -13,7 +13,7 @@ use crate::{
     storage::{Storage, open_postgres},
 };
 
-pub(crate) fn migrate(settings: &Settings) -> Result<()> {
+pub(crate) fn migrate(settings: &Settings, without_long_keys: bool) -> Result<()> {
     let address =
         settings.postgres.as_ref().context("set `storage.url` to the database to move to")?;
     let path = settings.data_dir.join(Sqlite::FILE);
@@ -69,15 +69,20 @@ pub(crate) fn migrate(settings: &Settings) -> Result<()> {
     let style = ProgressStyle::with_template("{wide_bar} {percent:>3}%, {eta} left  {msg:24}")?;
     let bar = ProgressBar::no_length().with_style(style);
     let mut current = String::new();
-    let copied = postgres.copy_from(&source, |Progress { table, done, total }| {
-        if table != current {
-            table.clone_into(&mut current);
-            bar.set_length(total);
-            bar.set_message(current.clone());
-        }
-        bar.set_position(done);
-    });
+    let copied =
+        postgres.copy_from(&source, without_long_keys, |Progress { table, done, total }| {
+            if table != current {
+                table.clone_into(&mut current);
+                bar.set_length(total);
+                bar.set_message(current.clone());
+            }
+            bar.set_position(done);
+        });
     bar.finish_and_clear();
+    let copied = copied.map_err(|error| match error {
+        wade_store::Error::Refused(why) => anyhow!("{why}; `--without-long-keys` gives them up"),
+        error => error.into(),
+    });
     let Copied { rows, left_behind } =
         copied.context("the server was not moved, and is still on SQLite")?;
 

@@ -13,7 +13,7 @@ use crate::{Database, Error, Result, SqliteFile, Value, schema};
 const BYTES_AT_ONCE: usize = 1 << 20;
 const ROWS_AT_ONCE: usize = 512;
 
-/// What the columns of one index may hold. PostgreSQL allows 2,704 bytes with its own headers.
+/// What the columns of one index surely hold. PostgreSQL allows 2,704 bytes, compressed and with its own headers.
 const MAX_KEY_BYTES: usize = 2600;
 
 /// It is kept with the secrets, whose table a copy does not replace.
@@ -22,8 +22,7 @@ const UNFINISHED_MOVE: &str = "unfinished-move";
 #[derive(Debug, Default)]
 pub struct Copied {
     pub rows: u64,
-    /// By table, the number of rows whose keys no index of PostgreSQL can hold. A server on
-    /// PostgreSQL would have refused them, and whoever planted one must not prevent the move.
+    /// By table, the number of rows whose keys no index of PostgreSQL can hold.
     pub left_behind: BTreeMap<String, u64>,
 }
 
@@ -53,9 +52,11 @@ impl Postgres {
 
     /// Replaces the content of every table with that in `source`, whose schema must be up to date.
     /// It is one transaction, which commits only if every table reads back as it was written.
+    /// Unless it `may_leave_rows`, one whose key is too long for an index ends it in [`Error::Refused`].
     pub fn copy_from(
         &self,
         source: &SqliteFile,
+        may_leave_rows: bool,
         mut report: impl FnMut(Progress<'_>),
     ) -> Result<Copied> {
         schema::migrate(self)?;
@@ -79,7 +80,12 @@ impl Postgres {
                     )));
                 }
             }
-            Ok(())
+            if may_leave_rows || copied.left_behind.is_empty() {
+                return Ok(());
+            }
+            let tables = copied.left_behind.iter().map(|(it, rows)| format!("{rows} in `{it}`"));
+            let tables = Vec::from_iter(tables).join(", ");
+            Err(Error::Refused(format!("some rows' keys are too long for PostgreSQL ({tables})")))
         })?;
         Ok(copied)
     }
@@ -111,11 +117,14 @@ fn write(
         Ok(Box::pin(client.copy_in(&format!("COPY \"{table}\" FROM STDIN")).await?))
     })?;
     let (mut checksum, mut lines) = (Checksum::default(), String::new());
-    let (indexes, mut left_behind) = (source.indexes(table)?, 0);
-    source.each_row(table, |row| {
+    let (indexes, mut has_long_keys, mut left_behind) = (source.indexes(table)?, false, 0);
+    let has_long_key = |row: &[Value]| {
         let key_bytes = |index: &Vec<usize>| index.iter().map(|&at| size(&row[at])).sum::<usize>();
-        if indexes.iter().any(|index| key_bytes(index) > MAX_KEY_BYTES) {
-            left_behind += 1;
+        indexes.iter().any(|index| key_bytes(index) > MAX_KEY_BYTES)
+    };
+    source.each_row(table, |row| {
+        if has_long_key(&row) {
+            has_long_keys = true;
             return Ok(());
         }
         checksum.add(&row);
@@ -130,7 +139,30 @@ fn write(
         sink.send(Bytes::from(lines)).await?;
         Ok(sink.as_mut().finish().await?)
     })?;
+    if has_long_keys {
+        source.each_row(table, |row| {
+            if has_long_key(&row) {
+                match insert_if_it_fits(table, &row, to)? {
+                    true => checksum.add(&row),
+                    false => left_behind += 1,
+                }
+                count_row();
+            }
+            Ok(())
+        })?;
+    }
     Ok((checksum, left_behind))
+}
+
+fn insert_if_it_fits(table: &str, row: &[Value], to: &mut Open<'_>) -> Result<bool> {
+    let mut run = |sql: &str, params| to.lease.run(to.connection.run_one(sql, params));
+    let values = Vec::from_iter((1..=row.len()).map(|number| format!("?{number}"))).join(", ");
+    run("SAVEPOINT long_key", &[])?;
+    let fits = match run(&format!("INSERT INTO \"{table}\" VALUES ({values})"), row) {
+        Err(Error::Refused(_)) => run("ROLLBACK TO SAVEPOINT long_key", &[]).map(|_| false),
+        outcome => outcome.map(|_| true),
+    }?;
+    run("RELEASE SAVEPOINT long_key", &[]).map(|_| fits)
 }
 
 fn size(value: &Value) -> usize {
