@@ -6,8 +6,9 @@
 
 **The cause.** A deactivation was redone whole, whatever had been set since.
 
-**The fix.** If it was undone, and the account has a newer password, role, session or email address, or a device was seen since, only the rights from before it end. The user's data stays.
+**The fix.** If it was undone, and a server has run on the database since, only the rights from before it end. The user's data stays.
+A first fix looked for signs of the account's use instead. A device's use is noted only every ten minutes, so what an old session had saved was still deleted.
 
-**What is left.** A device's use is noted only every ten minutes. If that is all that happened, the data is still deleted (the story `a_lost_deactivation_that_was_undone_takes_what_an_old_session_saved`).
+**The cost.** In that case the data from before the deactivation stays too.
 
-**Test.** `a_deactivation_that_was_undone_ends_only_the_rights_from_before_it`, and the story `a_lost_deactivation_that_was_undone_takes_nothing_newer`.
+**Test.** `a_deactivation_that_was_undone_ends_only_the_rights_from_before_it`, and the stories `a_lost_deactivation_that_was_undone_takes_nothing_newer` and `a_lost_deactivation_that_was_undone_takes_what_an_old_session_saved`.

@@ -50,6 +50,11 @@ impl Store {
         self.runs[0].began() > signed.get().into()
     }
 
+    /// Whether an earlier run than this one began at `time` or later, in milliseconds since 1970.
+    pub(crate) fn has_run_since(&self, time: u64) -> bool {
+        self.runs.iter().nth_back(1).is_some_and(|run| run.began() >= time)
+    }
+
     /// Records in `batch` that the database has been put back to an earlier copy.
     pub fn note_restore(&self, batch: &mut Batch) {
         let present = self.runs[self.runs.len() - 1].number;

@@ -75,7 +75,7 @@ impl Store {
                 match entry {
                     Entry::Deactivated(user)
                         if last[&entry.subject()] != *number
-                            && redo.was_used_after(*number, user)? =>
+                            && redo.has_gone_on_without(*number) =>
                     {
                         redo.end_rights_from_before(*number, user)?;
                     }
@@ -113,14 +113,9 @@ impl Store {
 }
 
 impl Redo<'_> {
-    fn was_used_after(&self, number: u64, user: &UserId) -> Result<bool> {
-        let (devices, emails) = (self.store.devices(user)?, self.store.emails_of(user)?);
-        let was_seen = devices.iter().any(|it| it.last_seen > number / 1000);
-        let mut uses = [Entry::PasswordHash(user.into(), None), Entry::Admin(user.into(), false)]
-            .into_iter()
-            .chain(devices.into_iter().map(|it| Entry::Refreshed(user.into(), it.device_id)))
-            .chain(emails.iter().map(|(address, _)| removal_of(user, address)));
-        Ok(was_seen || uses.any(|it| self.stored.outdates(number, &it)))
+    /// Whether a server has run on this database without the entry. Its clock may have been behind.
+    fn has_gone_on_without(&self, number: u64) -> bool {
+        self.store.has_run_since(number / 1000) || self.stored.0.values().any(|&it| it > number)
     }
 
     /// For a deactivation that was undone. The user's data stays, since some of it may be newer.

@@ -126,6 +126,7 @@ fixed! { ledgers:
     a_second_restore_revives_no_session_from_before_a_new_password,
     a_restore_revives_no_session_that_ended_before_a_takeover,
     a_lost_deactivation_that_was_undone_takes_nothing_newer,
+    a_lost_deactivation_that_was_undone_takes_what_an_old_session_saved,
 }
 
 fixed! { starting:
@@ -134,8 +135,6 @@ fixed! { starting:
 }
 
 known_issues! { restores:
-    a_lost_deactivation_that_was_undone_takes_what_an_old_session_saved
-        => "the newer key backup gives 404",
     a_room_that_was_left_after_the_backup_stays_left_among_plain_peers
         => "Alice is joined again at home",
 }

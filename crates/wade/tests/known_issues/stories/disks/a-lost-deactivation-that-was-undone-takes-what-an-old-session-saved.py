@@ -1,7 +1,7 @@
 """docs/disks.md, The ledger: nothing is redone over a newer change.
 
 Through process A, Ada is deactivated and reactivated. The database loses both, and B runs on it. There her old session makes a
-key backup. A then takes over and redoes the deactivation, since nothing shows that use. CONTROL=1 has no deactivation.
+key backup. It must outlast the takeover by A. CONTROL=1 has no deactivation.
 """
 
 from _dumps import Database
