@@ -9,7 +9,6 @@ A model wrote these expected failures. Models had found the bugs, most of them w
 | Nor an acknowledgement. | `a_to_device_message_that_was_acknowledged_after_the_backup_does_not_come_again` |
 | The job is only in memory. | `a_job_that_redacts_a_user_goes_on_after_a_restart` |
 | So is a link. | `a_link_in_an_email_outlasts_a_restart` |
-| A device has one token. | `both_tokens_of_a_device_work_after_an_import` |
 | An invite cannot be delayed. | `a_delayed_invite_is_imported` |
 | `createRoom` does not note that settings are owed. | `settings_follow_into_a_room_that_is_created_with_a_predecessor_despite_a_crash` |
 | An encrypted event that is not sticky passes for a message. | `a_calls_encrypted_signalling_marks_no_mention_as_read` |

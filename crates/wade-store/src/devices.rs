@@ -117,7 +117,13 @@ impl Store {
         let sql = "SELECT user_id, device_id, display_name, last_seen, last_address, token_expiry,
                    previous_refresh_hash, is_suspended, is_locked, is_exempt, login
                    FROM devices JOIN accounts USING (user_id)
-                   WHERE token_hash = ?1";
+                   WHERE token_hash = ?1
+                   UNION ALL
+                   SELECT user_id, device_id, display_name, last_seen, last_address, expiry,
+                   NULL, is_suspended, is_locked, is_exempt, login
+                   FROM retired_tokens AS older JOIN devices USING (user_id, device_id, login)
+                   JOIN accounts USING (user_id)
+                   WHERE older.token_hash = ?1";
         Ok(self.row(sql, params![token])?.map(device))
     }
 
@@ -135,7 +141,10 @@ impl Store {
         token: TokenHash,
     ) -> Result<Option<(OwnedUserId, OwnedDeviceId)>> {
         let sql = "SELECT user_id, device_id FROM devices
-                   WHERE token_hash = ?1 OR refresh_hash = ?1 OR previous_refresh_hash = ?1";
+                   WHERE token_hash = ?1 OR refresh_hash = ?1 OR previous_refresh_hash = ?1
+                   UNION ALL SELECT user_id, device_id
+                   FROM retired_tokens AS older JOIN devices USING (user_id, device_id, login)
+                   WHERE older.token_hash = ?1";
         self.row(sql, params![token])
     }
 
@@ -166,8 +175,23 @@ impl Store {
 impl Batch {
     /// Remembers whose a token is that names no family, for when it has been replaced.
     pub fn add_foreign_token(&mut self, user: &UserId, device: &DeviceId, token: TokenHash) {
-        let sql = "INSERT INTO retired_tokens VALUES (?1, ?2, ?3, 0) ON CONFLICT DO NOTHING";
+        let sql = "INSERT INTO retired_tokens VALUES (?1, ?2, ?3, 0, NULL, NULL) ON CONFLICT DO NOTHING";
         self.push(sql, params![token, user, device]);
+    }
+
+    /// Lets an imported access token work beside the device's own, until that session ends.
+    pub fn add_older_token(
+        &mut self,
+        user: &UserId,
+        device: &DeviceId,
+        token: TokenHash,
+        expiry: Option<u64>,
+    ) {
+        self.push(
+            "INSERT INTO retired_tokens SELECT ?3, user_id, device_id, 0, login, ?4 FROM devices
+             WHERE user_id = ?1 AND device_id = ?2 ON CONFLICT DO NOTHING",
+            params![user, device, token, expiry],
+        );
     }
 
     /// A device that exists keeps its name, and its earlier tokens stop working.
@@ -186,7 +210,7 @@ impl Batch {
         self.push(sql, params![user, device]);
         // Two first logins at once have each drawn a family.
         self.push(
-            "INSERT INTO retired_tokens SELECT family, user_id, device_id, 0 FROM devices
+            "INSERT INTO retired_tokens SELECT family, user_id, device_id, 0, NULL, NULL FROM devices
              WHERE user_id = ?1 AND device_id = ?2 AND family <> ?3 ON CONFLICT DO NOTHING",
             params![user, device, tokens.family],
         );
@@ -213,7 +237,8 @@ impl Batch {
     /// A soft logout: the device stays, and no token opens it.
     pub(crate) fn end_tokens_of(&mut self, user: &UserId, device: &DeviceId) {
         self.push(
-            "UPDATE devices SET token_hash = ?3, refresh_hash = NULL, previous_refresh_hash = NULL
+            "UPDATE devices SET token_hash = ?3, login = ?3, refresh_hash = NULL,
+                previous_refresh_hash = NULL
              WHERE user_id = ?1 AND device_id = ?2",
             params![user, device, TokenHash(rand::random())],
         );
@@ -245,6 +270,10 @@ impl Batch {
         let sql =
             "UPDATE devices SET last_seen = ?2, last_address = ?3, previous_refresh_hash = NULL
              WHERE token_hash = ?1";
+        self.push(sql, params![token, now, &*address]);
+        let sql = "UPDATE devices SET last_seen = ?2, last_address = ?3
+                   WHERE (user_id, device_id, login) IN
+                       (SELECT user_id, device_id, login FROM retired_tokens WHERE token_hash = ?1)";
         self.push(sql, params![token, now, address]);
     }
 
@@ -255,14 +284,8 @@ impl Batch {
 
     /// Ends a device's session, and keeps its keys and messages for its next login.
     pub fn revoke_session(&mut self, user: &UserId, device: &DeviceId) {
-        let nobodys = TokenHash(rand::random());
         self.remove_what_a_session_began(user, device);
-        self.push(
-            "UPDATE devices SET token_hash = ?3, login = ?3, refresh_hash = NULL,
-                previous_refresh_hash = NULL
-             WHERE user_id = ?1 AND device_id = ?2",
-            params![user, device, nobodys],
-        );
+        self.end_tokens_of(user, device);
     }
 
     fn remove_what_a_session_began(&mut self, user: &UserId, device: &DeviceId) {

@@ -228,3 +228,35 @@ fn refreshes_end_their_tokens_and_do_not_pile_up() {
     assert_eq!([1, 2].map(|token| device_of(&store, token)), [None, Some("LAPTOP".into())]);
     assert!(store.is_locked(ada()).unwrap());
 }
+
+#[test]
+fn a_new_login_ends_an_imported_older_token_despite_a_restore() {
+    let (mut process, disk, backup) = backed_up(|batch| {
+        log_in(batch, "PHONE", 1);
+        batch.add_older_token(ada(), "PHONE".into(), tokens(2).access, None);
+    });
+    assert_eq!(device_of(&process.start(&disk), 2), Some("PHONE".into()));
+    process.commit(&disk, |batch| log_in(batch, "PHONE", 3));
+
+    for disk in [disk, backup] {
+        assert_eq!(device_of(&process.start(&disk), 2), None);
+    }
+}
+
+#[test]
+fn a_deactivation_that_was_undone_deletes_the_users_data_unless_a_server_has_run_since() {
+    for has_run in [false, true] {
+        let (mut first, disk, backup) = backed_up(|it| it.add_filter(ada(), "old", "{}".into()));
+        first.commit(&disk, |batch| batch.deactivate_account(ada()));
+        first.commit(&disk, |batch| batch.reactivate_account(ada()));
+        if has_run {
+            Process::new().commit(&backup, |batch| batch.add_filter(ada(), "new", "{}".into()));
+        }
+
+        let store = first.start(&backup);
+        assert_eq!(
+            ["old", "new"].map(|id| store.filter(ada(), id).unwrap().is_some()),
+            [has_run; 2]
+        );
+    }
+}

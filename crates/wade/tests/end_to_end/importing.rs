@@ -298,17 +298,23 @@ async fn unlock_ada(server: &Server) -> Value {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an import ends a device's older token")]
 async fn both_tokens_of_a_device_work_after_an_import() {
     let change = "INSERT INTO access_tokens (id, user_id, device_id, token, used)
-                  SELECT id + 1, user_id, device_id, 'syt_newer', 1 FROM access_tokens";
+                  SELECT id + 1, user_id, device_id, 'syt_newer', 1 FROM access_tokens;
+                  INSERT INTO access_tokens (id, user_id, device_id, token, valid_until_ms)
+                  SELECT 0, user_id, device_id, 'syt_expired', 1 FROM access_tokens LIMIT 1";
     let world = World::new();
     let server = after_synapse(&world, &world.folder("synapse"), change).await;
 
     let [older, newer] = [ADAS_TOKEN, "syt_newer"].map(|it| server.client().with_token(it));
     newer.get("/account/whoami").await.ok();
-    let status = older.get("/account/whoami").await.status;
-    assert_eq!(status, 200, "known issue: an import ends a device's older token");
+    let me = older.get("/account/whoami").await.ok();
+    assert_eq!(me, newer.get("/account/whoami").await.ok());
+    let expired = server.client().with_token("syt_expired").get("/account/whoami").await;
+    assert_eq!(expired.refused(401, "M_UNKNOWN_TOKEN")["soft_logout"], true);
+
+    newer.post("/logout", json!({})).await.ok();
+    older.get("/account/whoami").await.refused(401, "M_UNKNOWN_TOKEN");
 }
 
 #[tokio::test]
