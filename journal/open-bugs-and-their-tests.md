@@ -7,14 +7,10 @@ A model wrote these expected failures. Models had found the bugs, most of them w
 | The ledger notes no purge. | `a_room_that_was_purged_after_the_backup_stays_purged` |
 | Nor a redaction. | `a_message_that_was_redacted_after_the_backup_stays_so_without_a_peer` |
 | Nor an acknowledgement. | `a_to_device_message_that_was_acknowledged_after_the_backup_does_not_come_again` |
-| The job is only in memory. | `a_job_that_redacts_a_user_goes_on_after_a_restart` |
-| So is a link. | `a_link_in_an_email_outlasts_a_restart` |
 | A device has one token. | `both_tokens_of_a_device_work_after_an_import` |
 | An invite cannot be delayed. | `a_delayed_invite_is_imported` |
-| `createRoom` does not note that settings are owed. | `settings_follow_into_a_room_that_is_created_with_a_predecessor_despite_a_crash` |
 | An encrypted event that is not sticky passes for a message. | `a_calls_encrypted_signalling_marks_no_mention_as_read` |
 | Not traced. | `a_message_that_a_filter_hides_still_raises_the_counts` |
-| A large transaction is split only between EDUs. | `a_key_is_delivered_though_its_edu_has_over_24_mib_for_other_devices` |
 | Nobody tells an outsider that its invite has lost. | `an_invite_that_loses_to_its_senders_ban_ends_though_we_are_not_in_the_room` |
 | The knock's template is from before the leave, and it is signed after. It wins in the room, but not at home. | `a_repeated_knock_that_crosses_a_leave_is_shown_as_the_room_has_it` |
 | `WIDEST_CUT` | `the_pages_of_an_excerpt_have_every_branch_however_wide_it_is` |

@@ -15,4 +15,4 @@ To raise the limit would have let any stranger use that much memory. To answer 2
 
 **The cost.** Anybody can have us write such files: 512 MiB in all, or half of what is spare on the disk. The address that has most makes way.
 
-**What is left.** Such a body must declare its length, be canonical, have at most 512 MiB, and come from a server that shares a room. A single EDU of over 24 MiB is dropped with a warning, so that the queue moves.
+**What is left.** Such a body must declare its length, be canonical, have at most 512 MiB, and come from a server that shares a room. A single EDU of over 24 MiB is [cut into pieces](a-huge-edu-of-room-keys-was-dropped.md), or else dropped with a warning, so that the queue moves.

@@ -28,6 +28,13 @@ pub enum Role {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PasswordProof(String);
 
+impl PasswordProof {
+    /// Changes with the password, and is of no use in guessing it, since it hides the salt too.
+    pub fn digest(&self) -> String {
+        hex::encode(crate::tokens::hash(&self.0).0)
+    }
+}
+
 /// Cheap to clone.
 #[derive(Clone)]
 pub struct Accounts {

@@ -1,46 +1,45 @@
 //! Redacting all of one user's messages, in the background.
 //!
-//! A restart forgets a job. Starting it again carries on, since what is redacted already is skipped.
+//! A job is on disk before it is acknowledged. After a restart it searches again, and counts what it had redacted.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::ControlFlow,
-    sync::Arc,
+    time::Duration,
 };
 
 use futures_util::StreamExt;
-use parking_lot::Mutex;
-use quick_cache::unsync::Cache;
 use ruma::{
-    CanonicalJsonObject, OwnedEventId, OwnedRoomId, OwnedUserId, TransactionId, UserId,
+    CanonicalJsonObject, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedUserId,
+    RoomId, TransactionId, UserId,
     events::{StateEventType, TimelineEventType},
 };
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use tokio::time::sleep;
 use wade_federation::Remote;
 use wade_graph::{AuthEvents, Draft, EventIndex, Graph, Lookup, Membership, Slot};
 use wade_http::{Incoming, Json, MatrixError, Result};
 use wade_rooms::{Error, LogEntry, Room, Rooms, View};
-use wade_store::Store;
-use wade_tasks::spawn;
+use wade_store::{Batch, Store, StreamPosition};
+use wade_tasks::{Backoff, joined, spawn};
 
 use crate::{admin::Admin, history, rooms};
 
 /// In each room, as in Synapse.
 const DEFAULT_LIMIT: usize = 1000;
-const JOBS_REMEMBERED: usize = 256;
+const JOBS_REMEMBERED: u32 = 256;
+const BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_mins(1));
 
-/// How the latest jobs stand, by their IDs.
+/// Carries the jobs out. Cheap to clone.
 #[derive(Clone)]
-pub struct Redactions(Arc<Mutex<Cache<String, Progress>>>);
-
-impl Default for Redactions {
-    fn default() -> Self {
-        Self(Arc::new(Cache::new(JOBS_REMEMBERED).into()))
-    }
+pub struct Redactions {
+    store: Store,
+    rooms: Rooms,
+    remote: Remote,
 }
 
-#[derive(Clone, Default, Serialize)]
+#[derive(Default, Deserialize, Serialize)]
 pub(crate) struct Progress {
     status: Status,
     redacted: u64,
@@ -48,7 +47,7 @@ pub(crate) struct Progress {
     failed_redactions: BTreeMap<String, String>,
 }
 
-#[derive(Clone, Copy, Default, Serialize)]
+#[derive(Clone, Copy, Default, Deserialize, Serialize)]
 #[serde(rename_all = "lowercase")]
 enum Status {
     #[default]
@@ -64,11 +63,19 @@ struct Body {
     limit: Option<usize>,
 }
 
+#[derive(Clone, Deserialize, Serialize)]
 struct Job {
     user: OwnedUserId,
     admin: OwnedUserId,
     reason: Option<String>,
     limit: usize,
+    /// Empty for all.
+    rooms: Vec<OwnedRoomId>,
+    /// When it was ordered, by the clock and in the stream.
+    time: MilliSecondsSinceUnixEpoch,
+    position: u64,
+    #[serde(skip)]
+    is_resumed: bool,
 }
 
 /// The messages of one room that a job has found.
@@ -77,10 +84,12 @@ struct Found {
     all: BTreeSet<EventIndex>,
     /// Those that it has yet to redact, the newest first.
     new: Vec<OwnedEventId>,
+    /// How many it had redacted before a restart, and has yet to count.
+    done_before: u64,
 }
 
 pub(crate) async fn start(
-    (store, rooms, remote, redactions): (Store, Rooms, Remote, Redactions),
+    (store, rooms, redactions): (Store, Rooms, Redactions),
     admin: Admin,
     request: Incoming,
 ) -> Result<Json<Value>> {
@@ -88,41 +97,77 @@ pub(crate) async fn start(
     if body.rooms.iter().any(|id| rooms.get(id).is_none()) {
         return Err(rooms::unknown());
     }
-    let (target, is_ours) = (user.clone(), user.server_name() == admin.user_id.server_name());
-    // In this order, so that a room which comes back in between is on one of the lists.
-    let lost = store.read(move |store| lost_rooms(store, &target, is_ours)).await?;
-    let mut rooms = rooms.all();
-    if !is_known(&store, &rooms, &user, is_ours).await? {
+    let job = Job {
+        user,
+        admin: admin.user_id.clone(),
+        reason: body.reason,
+        limit: body.limit.unwrap_or(DEFAULT_LIMIT),
+        rooms: body.rooms,
+        time: MilliSecondsSinceUnixEpoch::now(),
+        position: store.position().0,
+        is_resumed: false,
+    };
+    if !is_known(&store, &rooms.all(), &job.user, job.is_about_our_user()).await? {
         return Err(MatrixError::not_found("No such user"));
     }
-    rooms.retain(|room| body.rooms.is_empty() || body.rooms.iter().any(|id| id == room.id()));
-    let mut progress = Progress::default();
-    for room in lost {
-        if body.rooms.is_empty() && rooms.iter().all(|it| it.id() != room) {
-            let why = "the room has not come back since the restore, and was not searched";
-            progress.failed_redactions.insert(room.to_string(), why.to_owned());
-        }
-    }
-    admin.did(format_args!("is redacting the messages of {user}"));
-    let limit = body.limit.unwrap_or(DEFAULT_LIMIT);
-    let job = Job { user, admin: admin.user_id, reason: body.reason, limit };
-    let id = TransactionId::new().to_string();
-    redactions.0.lock().insert(id.clone(), progress.clone());
-    let answer = json!({ "redact_id": id });
-    spawn(async move {
-        job.run(&remote, rooms, &mut progress).await;
-        redactions.0.lock().insert(id, Progress { status: Status::Complete, ..progress });
-    });
-    Ok(Json(answer))
+    // A job that is on disk must run, even if the admin hangs up meanwhile.
+    joined(spawn(async move {
+        let (id, mut batch) = (TransactionId::new().to_string(), Batch::default());
+        batch.add_redaction_job(&id, &json!(job).to_string());
+        store.commit(batch).await?;
+        admin.did(format_args!("is redacting the messages of {}", job.user));
+        spawn(redactions.carry_out(id.clone(), job));
+        Ok(Json(json!({ "redact_id": id })))
+    }))
+    .await
 }
 
-pub(crate) async fn status(
-    redactions: Redactions,
-    _: Admin,
-    request: Incoming,
-) -> Result<Json<Progress>> {
-    let progress = redactions.0.lock().get(&request.path_args()[0]).cloned();
-    progress.map(Json).ok_or_else(|| MatrixError::not_found("No such job since the server started"))
+pub(crate) async fn status(store: Store, _: Admin, request: Incoming) -> Result<Json<Progress>> {
+    let id = request.path_args()[0].clone();
+    let outcome = store.read(move |store| store.outcome_of_redaction_job(&id)).await?;
+    match outcome.ok_or_else(|| MatrixError::not_found("No such job"))? {
+        Some(outcome) => serde_json::from_str(&outcome).map(Json).map_err(MatrixError::internal),
+        None => Ok(Json(Progress::default())),
+    }
+}
+
+impl Redactions {
+    /// Resumes the jobs that a restart has cut short. This blocks.
+    pub fn start(store: Store, rooms: Rooms, remote: Remote) -> wade_store::Result<Self> {
+        let redactions = Self { store, rooms, remote };
+        for (id, job) in redactions.store.unfinished_redaction_jobs()? {
+            let job = serde_json::from_str(&job).map_err(wade_store::Error::damaged)?;
+            spawn(redactions.clone().carry_out(id, Job { is_resumed: true, ..job }));
+        }
+        Ok(redactions)
+    }
+
+    async fn carry_out(self, id: String, mut job: Job) {
+        let mut pause = BACKOFF.first;
+        while let Err(error) = self.attempt(&id, &job).await {
+            tracing::warn!(user = %job.user, "redacting will go on in {pause:?}: {error}");
+            sleep(pause).await;
+            (pause, job.is_resumed) = (BACKOFF.after(pause), true);
+        }
+    }
+
+    async fn attempt(&self, id: &str, job: &Job) -> Result<()> {
+        let (user, is_ours) = (job.user.clone(), job.is_about_our_user());
+        // In this order, so that a room which comes back in between is on one of the lists.
+        let lost = self.store.read(move |store| lost_rooms(store, &user, is_ours)).await?;
+        let (mut rooms, mut batch) = (self.rooms.all(), Batch::default());
+        rooms.retain(|room| job.covers(room.id()));
+        let mut progress = Progress { status: Status::Complete, ..Progress::default() };
+        for room in lost {
+            if job.covers(&room) && rooms.iter().all(|it| it.id() != room) {
+                let why = "the room has not come back since the restore, and was not searched";
+                progress.failed_redactions.insert(room.to_string(), why.to_owned());
+            }
+        }
+        job.run(&self.remote, rooms, &mut progress).await;
+        batch.finish_redaction_job(id, &json!(progress).to_string(), JOBS_REMEMBERED);
+        Ok(self.store.commit(batch).await.map(drop)?)
+    }
 }
 
 /// Whether `user` has an account here, or may ever have been in one of `rooms`.
@@ -151,6 +196,23 @@ fn lost_rooms(store: &Store, user: &UserId, is_ours: bool) -> Result<Vec<OwnedRo
 }
 
 impl Job {
+    fn is_about_our_user(&self) -> bool {
+        self.user.server_name() == self.admin.server_name()
+    }
+
+    fn covers(&self, room: &RoomId) -> bool {
+        self.rooms.is_empty() || self.rooms.iter().any(|id| id == room)
+    }
+
+    /// Whether the job has been resumed, and `event` has come since it was ordered.
+    fn came_meanwhile(&self, view: &View, event: EventIndex) -> wade_rooms::Result<bool> {
+        if !self.is_resumed {
+            return Ok(false);
+        }
+        let end = view.mark(StreamPosition(self.position))?.map(|mark| mark.log_end);
+        Ok(view.live_entry(event)?.is_some_and(|entry| Some(entry.log_index) >= end))
+    }
+
     /// What is here goes first in every room, since fetching the rest can take long.
     async fn run(&self, remote: &Remote, rooms: Vec<Room>, progress: &mut Progress) {
         let (mut rooms, mut begun) = (history::once_current(rooms), Vec::new());
@@ -207,6 +269,7 @@ impl Job {
         let (user, admin) = (self.user.clone(), self.admin.clone());
         let senders = room.read(move |view| redactors(view, &user, admin)).await?;
         let mut found = self.messages_in(room, found).await?;
+        progress.redacted += std::mem::take(&mut found.done_before);
         for message in found.new.drain(..) {
             let mut outcome =
                 Err("no admin of this server is in the room and may redact it".to_owned());
@@ -229,7 +292,7 @@ impl Job {
     }
 
     async fn messages_in(&self, room: &Room, found: Found) -> wade_rooms::Result<Found> {
-        let (user, slot, limit) = (self.user.clone(), Slot::member(&self.user), self.limit);
+        let (job, slot) = (self.clone(), Slot::member(&self.user));
         if let Lookup::Absent =
             room.read(move |view| view.status().state.lookup(view, slot)).await?
         {
@@ -237,17 +300,28 @@ impl Job {
         }
         let visit = move |view: &View, LogEntry { event, .. }: &LogEntry, found: &mut Found| {
             // No join ends the search, since its sender decides whether it looks like their first.
-            if found.all.len() >= limit {
+            if found.all.len() >= job.limit {
                 return Ok(ControlFlow::Break(()));
             }
-            if event.sender() == user
+            if event.sender() == job.user
                 && event.state_key().is_none()
                 && *event.kind() != TimelineEventType::RoomRedaction
                 && view.is_for_clients(event)?
-                && view.shown(event.clone())?.redacted_because.is_none()
-                && found.all.insert(event.index)
+                // A restore can resume a job weeks later, when its user has long been forgiven.
+                && !(event.origin_server_ts() > job.time && job.came_meanwhile(view, event.index)?)
+                && !found.all.contains(&event.index)
             {
-                found.new.push(event.id().to_owned());
+                match view.shown(event.clone())?.redacted_because {
+                    None => found.new.push(event.id().to_owned()),
+                    Some(redaction)
+                        if redaction.sender().server_name() == view.status().us
+                            && job.came_meanwhile(view, redaction.index)? =>
+                    {
+                        found.done_before += 1;
+                    }
+                    Some(_) => return Ok(ControlFlow::Continue(())),
+                }
+                found.all.insert(event.index);
             }
             Ok(ControlFlow::Continue(()))
         };

@@ -203,7 +203,8 @@ impl Services {
         };
         wade_tasks::spawn_worker("folding addresses", Emails(store.clone()).fold_stored());
         let validations = settings.mailer.clone().map(|mailer| {
-            Validations::new(mailer, us.clone(), settings.url_of(email_pages::CONFIRM_PATH))
+            let page = settings.url_of(email_pages::CONFIRM_PATH);
+            Validations::start(store.clone(), mailer, us.clone(), page)
         });
         let notices =
             Notices::new(settings.clone(), store.clone(), rooms.clone(), account_data.clone());

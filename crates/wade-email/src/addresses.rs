@@ -7,6 +7,7 @@ use ruma::{
     api::error::ErrorCode,
     thirdparty::{Medium, ThirdPartyIdentifier, ThirdPartyIdentifierInit},
 };
+use serde::{Deserialize, Serialize};
 use wade_http::{MatrixError, Result};
 use wade_limits::users;
 use wade_store::{Batch, Store, emails::folded};
@@ -16,8 +17,23 @@ const MAX_BYTES: usize = 254;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(30);
 
 /// A well-formed address, in lower case.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Deserialize, Serialize)]
+#[serde(try_from = "String", into = "String")]
 pub struct Email(pub(crate) lettre::Address);
+
+impl TryFrom<String> for Email {
+    type Error = MatrixError;
+
+    fn try_from(text: String) -> Result<Self> {
+        Self::parse(&text)
+    }
+}
+
+impl From<Email> for String {
+    fn from(email: Email) -> Self {
+        email.as_str().to_owned()
+    }
+}
 
 impl Email {
     pub fn parse(text: &str) -> Result<Self> {

@@ -54,15 +54,16 @@ impl Mailer {
     }
 
     /// For a caller who cannot be told of a failure. It tries for as long as the email `is_wanted`.
-    pub(crate) async fn send_patiently(
+    pub(crate) async fn send_patiently<F: Future<Output = bool>>(
         &self,
         to: Email,
         subject: String,
         text: String,
-        is_wanted: impl Fn() -> bool,
+        is_wanted: impl Fn() -> F,
     ) -> Result<()> {
         let (message, mut pause) = (self.message(to, subject, text)?, BACKOFF.first);
-        while is_wanted() && matches!(self.attempt(message.clone()).await, Err(Failure::Transient))
+        while is_wanted().await
+            && matches!(self.attempt(message.clone()).await, Err(Failure::Transient))
         {
             tokio::time::sleep(pause).await;
             pause = BACKOFF.after(pause);

@@ -181,6 +181,18 @@ impl Rooms {
         content: CanonicalJsonObject,
         drafts: Vec<Draft>,
     ) -> Result<Room> {
+        self.create_with(version, creator, content, drafts, |_, _| {}).await
+    }
+
+    /// The same, in one commit with what `record` writes about the new room.
+    pub async fn create_with(
+        &self,
+        version: RoomVersion,
+        creator: OwnedUserId,
+        content: CanonicalJsonObject,
+        drafts: Vec<Draft>,
+        record: impl FnOnce(&RoomId, &mut Batch) + Send + 'static,
+    ) -> Result<Room> {
         self.blocking(move |rooms| {
             let mut roster = rooms.adding.lock();
             rooms.settle(&mut roster)?;
@@ -197,6 +209,7 @@ impl Rooms {
             let mut engine = rooms.add(create.room_id(), version)?;
             rooms.caches.disk_shares.users.charge(&creator, create.size());
             drafts.iter().for_each(|draft| rooms.caches.charge_disk_for(draft));
+            record(create.room_id(), engine.batch());
             engine.found(create, &drafts, now)?;
             rooms.commit_and_start(engine, &mut roster)
         })

@@ -148,7 +148,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
             storage.folder.secret(OPERATOR_TOKEN_FILE, new_token)?,
         ),
         profiles,
-        redactions: Redactions::default(),
+        redactions: Redactions::start(store.clone(), rooms.clone(), federation.remote())?,
         registration_tokens,
         remote: federation.remote(),
         rooms,

@@ -51,7 +51,7 @@ impl EmailLinks {
     pub(crate) async fn holder(&self, user: &UserId) -> Result<Holder> {
         Ok(Holder {
             user: user.to_owned(),
-            password: self.entrance.accounts.current_password(user).await?,
+            password: self.entrance.accounts.current_password(user).await?.map(|it| it.digest()),
         })
     }
 
@@ -61,7 +61,7 @@ impl EmailLinks {
             return Err(suspension::refusal());
         }
         let fitting = [Purpose::Add(None), Purpose::Add(Some(self.holder(user).await?))];
-        if !fitting.contains(&validation.purpose) || !self.validations()?.spend(sid) {
+        if !fitting.contains(&validation.purpose) || !self.validations()?.spend(sid).await? {
             return Err(spent());
         }
         self.emails.change(user, |_| true, &[validation.email]).await
@@ -83,7 +83,7 @@ impl EmailLinks {
         };
         accounts.require_active(&user).await?;
         let change = accounts.password_change(&user, password).await?;
-        self.validations()?.spend(sid).then_some(()).ok_or_else(spent)?;
+        self.validations()?.spend(sid).await?.then_some(()).ok_or_else(spent)?;
         sessions.end_with(change, &user, logs_out.then_some(Logout::All)).await?;
         tracing::info!(%user, "a password was reset by email");
         Ok(())
@@ -100,7 +100,7 @@ impl EmailLinks {
         if let Some(AuthData::EmailIdentity(auth)) = &auth
             && let (sid, secret) =
                 (auth.thirdparty_id_creds.sid.as_str(), &auth.thirdparty_id_creds.client_secret)
-            && let Some(validation) = self.validations()?.confirmed(sid, secret.as_str())
+            && let Some(validation) = self.validations()?.confirmed(sid, secret.as_str()).await?
         {
             self.reset_password(sid, validation, password, logs_out).await?;
             return Ok(Interactive::Done(done));
@@ -162,7 +162,7 @@ pub(crate) async fn add(
     session: Session,
     add::Request { auth, client_secret, sid, .. }: add::Request,
 ) -> Result<Interactive<add::Response>> {
-    let validation = links.validations()?.confirmed(sid.as_str(), client_secret.as_str());
+    let validation = links.validations()?.confirmed(sid.as_str(), client_secret.as_str()).await?;
     let validation = validation.ok_or_else(|| {
         MatrixError::bad_request(
             ErrorCode::ThreepidAuthFailed,

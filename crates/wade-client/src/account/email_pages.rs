@@ -32,12 +32,12 @@ pub(crate) async fn confirm(
     repeats
         .answer(&request, async {
             let (Link { sid, token }, validations) = (request.query()?, links.validations()?);
-            let validation = validations.linked(&sid, &token).ok_or_else(spent)?;
+            let validation = validations.linked(&sid, &token).await?.ok_or_else(spent)?;
             if request.http().method().is_safe() {
                 return Ok(question(&validation));
             }
             match validation.purpose.clone() {
-                _ if validation.is_for_a_client() => validations.confirm(&sid),
+                _ if validation.is_for_a_client() => validations.confirm(&sid).await?,
                 Purpose::Add(user) => {
                     links.add(&sid, validation, &user.ok_or_else(spent)?.user).await?
                 }

@@ -68,12 +68,9 @@ pub(super) struct Claim<'d> {
 }
 
 impl Claim<'_> {
-    pub(super) async fn give_to(self, room: &RoomId, age: Age, creator: &UserId) -> Result<()> {
+    async fn give_to(self, room: &RoomId, creator: &UserId) -> Result<()> {
         let mut batch = Batch::default();
         batch.add_alias(self.alias, room, creator);
-        if age == Age::New {
-            batch.backdate_aliases_of(room);
-        }
         Ok(self.store.commit(batch).await.map(drop)?)
     }
 }
@@ -265,7 +262,7 @@ pub(crate) async fn create(
     }
     // Only now, since that check may wait for the room's state, and a claim holds up all others.
     let claim = aliases.claim(&session, &request.room_alias).await?.ok_or_else(taken)?;
-    claim.give_to(&request.room_id, Age::Old, &session.user_id).await?;
+    claim.give_to(&request.room_id, &session.user_id).await?;
     Ok(create::Response::new())
 }
 

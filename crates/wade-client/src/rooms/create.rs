@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ruma::{
-    CanonicalJsonObject, CanonicalJsonValue, OwnedRoomAliasId, UserId,
+    CanonicalJsonObject, CanonicalJsonValue, OwnedRoomAliasId, RoomId, UserId,
     api::{
         client::room::{
             Visibility,
@@ -21,10 +21,9 @@ use wade_federation::AUTHORISER;
 use wade_graph::{Draft, Membership, RoomVersion};
 use wade_http::{MatrixError, Result};
 use wade_rooms::{Error, Rooms};
+use wade_store::Batch;
 
-use super::{
-    Aliases, Invites, Memberships, Successors, aliases::Age, content_from, send::check_state,
-};
+use super::{Aliases, Invites, Memberships, Successors, content_from, send::check_state};
 use crate::{session::Session, settings::Settings};
 
 /// Every other room's creation waits while these are signed and authorized.
@@ -71,18 +70,30 @@ pub(crate) async fn create(
         None => None,
     };
     let content = blueprint.creation_content()?;
-    let room = match rooms.create(blueprint.version, creator.clone(), content, drafts).await {
+    let record = {
+        let (creator, alias) = (creator.clone(), blueprint.alias.clone());
+        let has_predecessor = content.contains_key("predecessor");
+        move |room: &RoomId, batch: &mut Batch| {
+            if let Some(alias) = alias {
+                batch.add_alias(&alias, room, &creator);
+                batch.backdate_aliases_of(room);
+            }
+            if is_published {
+                batch.publish_room(room, &creator);
+            }
+            if has_predecessor {
+                batch.add_owed_settings(&creator, room);
+            }
+        }
+    };
+    let created = rooms.create_with(blueprint.version, creator.clone(), content, drafts, record);
+    let room = match created.await {
         Err(Error::Unauthorized(why)) => {
             return Err(MatrixError::bad_request(ErrorCode::InvalidRoomState, why));
         }
         created => created?,
     };
-    if let Some(claim) = claim {
-        claim.give_to(room.id(), Age::New, &creator).await?;
-    }
-    if is_published {
-        directory.publish(room.id(), &creator).await?;
-    }
+    drop(claim);
     let carried = successors.carry_over(&creator, room.id()).await;
     // One invite that fails keeps back no other. The room exists by now, so the error names it.
     let mut outcome = memberships.renew_introduction(room.id(), &creator, &introduction).await;

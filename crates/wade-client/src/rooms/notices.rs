@@ -121,12 +121,10 @@ impl Notices {
         request.creation_content = Some(raw(json!({ "m.federate": false })));
         let blueprint = Blueprint::new(&self.settings, &self.sender, &request)?;
         let drafts = blueprint.drafts(texts([("displayname", Some(NAME.to_owned()))]))?;
-        let (content, mut batch) = (blueprint.creation_content()?, Batch::default());
-        let room =
-            self.rooms.create(blueprint.version, self.sender.clone(), content, drafts).await?;
-        batch.set_notice_room(user, room.id());
-        self.store.commit(batch).await?;
-        Ok(room)
+        let (content, user) = (blueprint.creation_content()?, user.to_owned());
+        let record = move |room: &RoomId, batch: &mut Batch| batch.set_notice_room(&user, room);
+        let sender = self.sender.clone();
+        Ok(self.rooms.create_with(blueprint.version, sender, content, drafts, record).await?)
     }
 }
 

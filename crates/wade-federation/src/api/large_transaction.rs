@@ -3,11 +3,12 @@
 //! An older Synapse repeats a refused transaction unchanged, and sends nothing else meanwhile. So the body
 //! goes into a file, its signature is checked from there, and its lists are taken a part at a time.
 
+mod pieces;
+
 use std::{
     fs::File,
     io::{self, Seek},
     ops::Range,
-    os::unix::fs::FileExt,
     sync::Arc,
     time::Duration,
 };
@@ -28,6 +29,7 @@ use wade_resync::{
 };
 use wade_tasks::joined;
 
+use self::pieces::Item;
 use super::{Api, peer::Peer, send};
 
 const TIME_TO_ARRIVE: Duration = Duration::from_mins(5);
@@ -77,15 +79,22 @@ pub(crate) async fn send(
             )));
         }
     };
-    let scan = |file: &File| lists_in(file).map_err(MatrixError::bad_json);
+    let scan = |file: &File| {
+        let ([pdus, places], mut edus) =
+            (lists_in(file).map_err(MatrixError::bad_json)?, Vec::new());
+        for place in places {
+            edus.extend(pieces::of_edu(file, place).map_err(of_disk)?);
+        }
+        Ok([pdus.into_iter().map(Item::whole).collect(), edus])
+    };
     let [pdus, edus] = large.read_through(&file, scan).await?;
 
     let (payer, file) = (Payer::Member(origin.clone()), &file);
-    let load = |part: Vec<Place>| {
-        let claim = connection.admit(&payer, part.iter().map(length).sum::<u64>() as usize);
+    let load = |part: Vec<Item>| {
+        let claim = connection.admit(&payer, part.iter().map(Item::length).sum::<u64>() as usize);
         let file = file.clone();
         async move {
-            let read = move || part.iter().map(|place| read_item(&file, place)).collect();
+            let read = move || part.iter().map(|item| read_item(&file, item)).collect();
             let (claim, items): (_, Result<Vec<_>>) =
                 (claim?, joined(task::spawn_blocking(read)).await);
             Ok::<_, MatrixError>((claim, items?))
@@ -180,27 +189,26 @@ fn lists_in(file: &File) -> serde_json::Result<[Vec<Place>; 2]> {
 }
 
 /// An item that no transaction in memory could hold is invalid, and is passed over like any other such.
-fn in_parts(items: Vec<Place>, origin: &ServerName) -> Vec<Vec<Place>> {
-    let mut parts = Vec::<Vec<Place>>::new();
+fn in_parts(items: Vec<Item>, origin: &ServerName) -> Vec<Vec<Item>> {
+    let mut parts = Vec::<Vec<Item>>::new();
     for item in items {
         match parts.last_mut() {
-            _ if length(&item) > sizes::TRANSACTION as u64 => {
-                tracing::warn!(%origin, bytes = length(&item), "a PDU or EDU is too large to be taken");
+            _ if item.length() > sizes::TRANSACTION as u64 => {
+                tracing::warn!(%origin, bytes = item.length(), "a PDU or EDU is too large to be taken");
             }
-            Some(part) if item.end - part[0].start <= BYTES_IN_A_PART => part.push(item),
+            Some(part)
+                if part.iter().chain([&item]).map(Item::length).sum::<u64>() <= BYTES_IN_A_PART =>
+            {
+                part.push(item)
+            }
             _ => parts.push(vec![item]),
         }
     }
     parts
 }
 
-fn length(place: &Place) -> u64 {
-    place.end - place.start
-}
-
-fn read_item(file: &File, place: &Place) -> Result<Box<RawValue>> {
-    let mut bytes = vec![0; length(place) as usize];
-    file.read_exact_at(&mut bytes, place.start).map_err(of_disk)?;
+fn read_item(file: &File, item: &Item) -> Result<Box<RawValue>> {
+    let bytes = item.read(file).map_err(of_disk)?;
     let text = String::from_utf8(Rewriter::escaping().rewrite(bytes));
     RawValue::from_string(text.map_err(MatrixError::not_json)?).map_err(MatrixError::not_json)
 }

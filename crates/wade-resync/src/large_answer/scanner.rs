@@ -80,6 +80,10 @@ impl<R: Read> Scanner<R> {
         }
     }
 
+    pub fn is_at_object(&mut self) -> Result<bool> {
+        Ok(self.peek()? == Some(b'{'))
+    }
+
     /// Of the next value, from the start of the whole.
     pub fn offset(&mut self) -> Result<u64> {
         self.peek().map(|_| self.before + self.at as u64)

@@ -301,6 +301,11 @@ impl Engine {
         self.stripped.skip_scan();
     }
 
+    /// What the next commit will write.
+    pub(crate) fn batch(&mut self) -> &mut wade_store::Batch {
+        &mut self.buffer.batch
+    }
+
     pub(crate) fn cache(&self) -> &ReadCache {
         &self.buffer.cache
     }

@@ -89,6 +89,8 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("owed_settings.sql"),
     include_str!("owed_receipts.sql"),
     include_str!("unconfirmed_removals.sql"),
+    include_str!("redaction_jobs.sql"),
+    include_str!("email_links.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use http::Method;
 use ruma::OwnedRoomId;
@@ -166,7 +166,7 @@ async fn redact(
     let mut progress = api.get(&path).await?;
     while progress["status"] == "active" {
         tokio::time::sleep(POLL_EVERY).await;
-        progress = api.get(&path).await?;
+        progress = api.get(&path).await.context("the job goes on, but cannot be watched")?;
     }
     println!("Messages redacted: {}", progress["redacted"]);
     let failures = Vec::from_iter(progress["failed_redactions"].as_object().into_iter().flatten());

@@ -489,7 +489,6 @@ async fn a_transaction_that_is_too_large_for_memory_is_delivered_once_and_in_ord
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a huge EDU is dropped")]
 async fn a_key_is_delivered_though_its_edu_has_over_24_mib_for_other_devices() {
     let world = World::new();
     let (server, bob, peer) = with_a_member(&world).await;
@@ -503,5 +502,28 @@ async fn a_key_is_delivered_though_its_edu_has_over_24_mib_for_other_devices() {
 
     let received = drained(&bob).await;
     assert_eq!(received[0], "small");
-    assert_eq!(received, ["small", "huge"], "known issue: a huge EDU is dropped");
+    assert_eq!(received, ["small", "huge"], "a huge EDU is dropped");
+}
+
+#[tokio::test]
+async fn each_user_of_a_huge_edu_gets_their_key_once_though_it_is_repeated() {
+    let world = World::new();
+    let (server, bob, peer) = with_a_member(&world).await;
+    let (cy, zoe) = (server.user("cy").await, server.user("zoe").await);
+    let messages = json!({
+        &bob.id: { "!": padded("", 5 << 20), &bob.device_id: padded("bob", 0), "~": padded("", 5 << 20) },
+        format!("@bz:{}", server.name()): "malformed",
+        &cy.id: { &cy.device_id: padded("cy", 0), "~": padded("", wade_limits::sizes::TRANSACTION) },
+        format!("@dan:{}", server.name()): {},
+        &zoe.id: { "*": padded("zoe", 0) },
+    });
+    let edus = [direct(&peer, "ada", "huge", messages)];
+
+    for _ in 0..2 {
+        push_all(&peer, &server, &edus).await.ok();
+    }
+
+    for (user, key) in [(&bob, "bob"), (&cy, "cy"), (&zoe, "zoe")] {
+        assert_eq!(drained(user).await, [key]);
+    }
 }

@@ -22,7 +22,7 @@ struct Scene {
     ada: User,
     smtp: Child,
     mail: Lines<BufReader<ChildStdout>>,
-    _port: Port,
+    port: Port,
 }
 
 impl Scene {
@@ -39,7 +39,7 @@ impl Scene {
             .set("email.smtp_url", format!("smtp://{}", port.address()))
             .set("email.from", "Wade <wade@home.test>");
         let server = with_oauth(server).await;
-        Self { ada: server.user("ada").await, server, smtp, mail, _port: port }
+        Self { ada: server.user("ada").await, server, smtp, mail, port }
     }
 
     /// The link in the next email, which must be Ada's.
@@ -180,7 +180,6 @@ async fn a_change_of_password_ends_the_link_that_would_add_a_thiefs_address() {
 
 #[tokio::test]
 #[ignore = "run by `cargo xtask interop`"]
-#[should_panic(expected = "known issue: a restart ends a link")]
 async fn a_link_in_an_email_outlasts_a_restart() {
     let mut scene = Scene::new().await;
     let sid = scene.ask("3pid", ADDRESS, 1).await.text("sid");
@@ -189,9 +188,25 @@ async fn a_link_in_an_email_outlasts_a_restart() {
     scene.server.crash_and_restart().await;
 
     post(&link, &[]).await;
-    assert_eq!(
-        add(&scene.ada, &sid, PASSWORD).await.status,
-        200,
-        "known issue: a restart ends a link"
-    );
+    assert_eq!(add(&scene.ada, &sid, PASSWORD).await.status, 200, "a restart ends a link");
+}
+
+#[tokio::test]
+#[ignore = "run by `cargo xtask interop`"]
+async fn a_reset_is_mailed_and_works_once_though_the_server_restarts_at_each_step() {
+    let mut scene = Scene::new().await;
+    let sid = scene.confirmed("3pid").await;
+    add(&scene.ada, &sid, PASSWORD).await.ok();
+    let (dead, url) = (Port::reserve(), |port: &Port| format!("smtp://{}", port.address()));
+    scene.server.set("email.smtp_url", url(&dead)).crash_and_restart().await;
+    let sid = scene.ask("password", ADDRESS, 1).await.text("sid");
+
+    scene.server.set("email.smtp_url", url(&scene.port)).crash_and_restart().await;
+    assert_eq!(scene.ask("password", ADDRESS, 1).await.text("sid"), sid);
+    post(&scene.link().await, &[]).await;
+    scene.server.crash_and_restart().await;
+    scene.reset(&sid, "hush").await.ok();
+    scene.server.crash_and_restart().await;
+
+    assert_eq!(scene.reset(&sid, "hush").await.status, 401);
 }

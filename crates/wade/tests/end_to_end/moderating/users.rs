@@ -239,7 +239,6 @@ async fn no_account_is_created_unless_the_server_has_said_that_there_is_none() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a restart ends a job of redactions")]
 async fn a_job_that_redacts_a_user_goes_on_after_a_restart() {
     let world = World::new();
     let (mut home, (hub, gate)) = tokio::join!(world.wade(), world.gated_wade());
@@ -259,8 +258,44 @@ async fn a_job_that_redacts_a_user_goes_on_after_a_restart() {
     home.crash_and_restart().await;
     gate.release();
 
-    assert_ne!(progress().await.status, 404, "known issue: a restart ends a job of redactions");
+    assert_ne!(progress().await.status, 404, "a restart ends a job of redactions");
     let is_done = async || (progress().await.text("status") == "complete").then_some(());
     eventually("the job is done", is_done).await;
     assert!(ada.history(&room).await.is_empty());
+}
+
+#[tokio::test]
+async fn a_resumed_job_keeps_to_its_limit_and_spares_what_was_said_since() {
+    let world = World::new();
+    let (mut home, (hub, gate)) = tokio::join!(world.wade(), world.gated_wade());
+    let (ada, mal) = (super::admin(&home, "ada").await, hub.user("mal").await);
+    let (near, far) = (ada.create_public_room().await, mal.create_public_room().await);
+    mal.join(&near, home.name()).await;
+    let has = async |text: &str| ada.history(&near).await.iter().any(|it| it == text);
+    mal.say(&near, "Hello").await;
+    mal.say(&near, "Spam").await;
+    eventually("the spam is here", async || has("Spam").await.then_some(())).await;
+    mal.set_state(&far, "m.room.power_levels", json!({ "users": { &ada.id: 50 } })).await;
+    mal.say(&far, "Spam").await;
+    for number in 0..30 {
+        mal.set_state(&far, "m.room.topic", json!({ "topic": number.to_string() })).await;
+    }
+    gate.hold("/backfill/");
+    ada.join(&far, hub.name()).await;
+    let start = format!("/_synapse/admin/v1/user/{}/redact", mal.id);
+    let job = ada.post(&start, json!({ "rooms": [], "limit": 1 })).await.text("redact_id");
+    let progress = async || ada.get(&format!("/_synapse/admin/v1/user/redact_status/{job}")).await;
+    eventually("the spam is gone", async || (!has("Spam").await).then_some(())).await;
+    mal.say(&near, "Sorry").await;
+    eventually("the apology is here", async || has("Sorry").await.then_some(())).await;
+    assert_eq!(progress().await.text("status"), "active");
+
+    home.crash_and_restart().await;
+    gate.release();
+
+    let is_done = async || (progress().await.text("status") == "complete").then_some(());
+    eventually("the job is done", is_done).await;
+    assert!(has("Hello").await && has("Sorry").await);
+    home.crash_and_restart().await;
+    assert_eq!(progress().await.ok()["redacted"], 2);
 }

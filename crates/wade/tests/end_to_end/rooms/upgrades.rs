@@ -281,7 +281,6 @@ async fn settings_follow_a_join_though_the_server_crashed_before_it_copied_them(
 
 /// The fault leaves the disk as a crash would that came between the creation and the copying.
 #[tokio::test]
-#[should_panic(expected = "known issue: a crash in createRoom leaves settings behind")]
 async fn settings_follow_into_a_room_that_is_created_with_a_predecessor_despite_a_crash() {
     let mut hub = World::on_sqlite().wade().await;
     let ada = hub.user("ada").await;
@@ -299,5 +298,5 @@ async fn settings_follow_into_a_room_that_is_created_with_a_predecessor_despite_
     let has_followed = async || ada.get(&tags(new)).await.ok()["tags"].get("m.favourite").cloned();
     let followed =
         timeout(Duration::from_secs(3), eventually("the tag has followed", has_followed));
-    followed.await.expect("known issue: a crash in createRoom leaves settings behind");
+    followed.await.expect("a crash in createRoom leaves settings behind");
 }
