@@ -362,6 +362,11 @@ fixed! { moderation:
     leaving_a_room_after_a_restore_takes_out_who_joined_since,
 }
 
+known_issues! { untold_bans:
+    an_invite_ends_though_its_synapse_does_not_tell_of_the_ban
+        => "the invite is still shown",
+}
+
 fixed! { invites:
     an_invite_comes_back_if_the_ban_that_crossed_it_is_lifted,
     a_ban_ends_the_invite_that_it_crosses,
