@@ -33,6 +33,10 @@ const SECOND_HEAD_START: Duration = Duration::from_secs(1);
 /// A server that refuses may only have missed an invite or an unban, so the others are heard too.
 /// But after this long the user is told, so that a refusal is as quick as a join.
 const REFUSAL_DEADLINE: Duration = Duration::from_secs(2);
+/// How long a resident has to take in what it lacks.
+pub(super) const TIME_TO_CATCH_UP: Duration = Duration::from_millis(1200);
+/// One that is still behind then only says to ask again. That is told within a join's 3 s.
+const BEHIND_DEADLINE: Duration = Duration::from_millis(2700);
 /// Each may end up in the room's history, and costs a resident a whole answer.
 const MAX_SENT_AT_ONCE: usize = 2;
 const MAX_SERVERS: usize = 20;
@@ -188,7 +192,7 @@ impl Remote {
         let (mut most_telling, mut last_asked) = (Failure::NoServers, None);
         let (began, mut head_start, mut refused_at) = (Instant::now(), HEAD_START, None);
         loop {
-            let deadline = refused_at.map(|at| (began + REFUSAL_DEADLINE).max(at + HEAD_START));
+            let deadline = refused_at.map(|at| when_to_tell(&most_telling, began, at));
             let is_overdue = deadline.is_some_and(|deadline| deadline <= Instant::now());
             let may_send = sent.len() < MAX_SENT_AT_ONCE && !is_overdue;
             if may_send {
@@ -316,6 +320,18 @@ fn is_refusal(failure: &Failure) -> bool {
         || errcode.is_some_and(|errcode| CODES.contains(&errcode))
 }
 
+/// When to stop waiting for other servers' offers, if the first refusal came at `refused_at`.
+fn when_to_tell(refusal: &Failure, began: Instant, refused_at: Instant) -> Instant {
+    let (usual, latest) =
+        ((began + REFUSAL_DEADLINE).max(refused_at + HEAD_START), began + BEHIND_DEADLINE);
+    // If it is too late for that anyway, our own link may be slow, and the others need their time.
+    if matches!(refusal, Failure::Behind) && refused_at < latest {
+        usual.min(latest)
+    } else {
+        usual
+    }
+}
+
 /// Whether to try again later. A resident that is resyncing says 404, so only a plain no is final.
 pub(super) fn may_pass(failure: &Failure) -> bool {
     match failure {
@@ -375,6 +391,17 @@ mod tests {
         let wish = MembershipRequest::new(room, user, Membership::Join, CanonicalJsonObject::new());
         wish.fill_in(&to_raw_value(&template).unwrap(), MilliSecondsSinceUnixEpoch::now())
             .map(|(draft, _)| draft)
+    }
+
+    #[test]
+    fn a_rejoin_is_answered_at_once_if_one_resident_is_behind_and_the_others_silent() {
+        let began = Instant::now();
+        // The silent ones have had their head starts, and the last its time to catch up.
+        let refused_at = began + 2 * HEAD_START + TIME_TO_CATCH_UP;
+
+        let told = when_to_tell(&Failure::Behind, began, refused_at);
+
+        assert!(told < began + Duration::from_secs(3));
     }
 
     #[test]

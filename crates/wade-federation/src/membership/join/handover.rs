@@ -12,10 +12,11 @@ use wade_resync::failure::{Failure, Result};
 use wade_rooms::Room;
 use wade_tasks::{Backoff, spawn};
 
-use crate::membership::{Remote, handshake::MembershipRequest};
+use crate::membership::{
+    Remote,
+    handshake::{MembershipRequest, TIME_TO_CATCH_UP},
+};
 
-/// How long a resident has to take in what it lacks, so that a refusal comes within a join's 3 s.
-const TIME_TO_CATCH_UP: Duration = Duration::from_millis(1200);
 const PAUSES: Backoff = Backoff::new(Duration::from_millis(40), Duration::from_millis(300));
 /// The room may have rejected what we hold, and then no resident will ever count it.
 const LONGEST_REFUSAL: Duration = Duration::from_mins(1);

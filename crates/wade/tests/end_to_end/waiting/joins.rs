@@ -268,8 +268,7 @@ async fn a_newcomer_reads_though_its_plain_resident_has_not_told_the_room_of_it(
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a rejoin takes over 3 s to be refused")]
-async fn a_rejoin_is_answered_at_once_if_one_resident_is_behind_and_the_others_silent() {
+async fn a_rejoin_is_told_to_ask_again_if_one_resident_is_behind_and_the_others_silent() {
     let world = World::new();
     let ((hub, gate), (home, _gate)) =
         tokio::join!(world.gated(Speaks::PlainMatrix), world.gated(Speaks::PlainMatrix));
@@ -284,9 +283,7 @@ async fn a_rejoin_is_answered_at_once_if_one_resident_is_behind_and_the_others_s
         via = format!("{silent}&via={via}");
     }
 
-    let began = std::time::Instant::now();
-    let _ = cleo.try_join(&room, &via).await;
+    let answer = without_a_timeout(cleo.try_join(&room, &via)).await;
 
-    let is_prompt = began.elapsed() < Duration::from_secs(3);
-    assert!(is_prompt, "known issue: a rejoin takes over 3 s to be refused");
+    assert_eq!(answer.status, 503);
 }
