@@ -61,3 +61,15 @@ It now also waits, within the same timeout, until clients have had no news for f
 One run since, on a busy machine, kept every promise. The server caught up four minutes after its restart. Its memory stayed level at 574 MiB while the last
 50,000 events came. The earlier runs took 922 and 891 MiB, of a small server's 1 GiB, and we have not found what takes so much.
 In a room of a few servers, `a_server_that_was_away_for_a_hundred_thousand_events_gets_them_in_bounded_memory` has measured 81 to 102 MiB, so the length of the gap alone does not.
+
+## A million events
+
+In a room of four servers, two were down while one user sent messages, and came back to a new one after the sender's server had died. Each figure is the peak of one run of an optimized build, with SQLite on a RAM disk.
+After the million, both logs were as long as their peers'.
+
+| messages missed | with extensions | without |
+|---|---|---|
+| 100,000 | 128 MiB | 132 MiB |
+| 1,000,000 | 163 MiB | 159 MiB |
+
+So the length of a gap does not exhaust the memory. That says nothing of a huge room, or of one whose traffic goes on.

@@ -88,13 +88,21 @@ Every failure that remains is on a server that has lost its disk and joined agai
 
 ## Waits that were kept
 
-These were judged from the code. No other way was built.
-
 | wait | what it buys |
 |---|---|
-| A rejoin through a resident that is behind | A join beside its user's leave [can lose later](rejoining.md). The last 0.7 s before the refusal let a slower resident that is up to date answer. |
+| A rejoin through a resident that is behind | A join beside its user's leave [can lose later](rejoining.md). |
 | A second user's join, for its ancestors | That resident's word [cannot make it a head](bugs/another-users-resident-silenced-us.md), and a second join [can undo a kick](bugs/a-second-users-join-waited-and-failed.md#what-failed). |
 | Reading, if a plain resident is up and does not announce our join | From here that looks like a quiet room. To end it we would push every such join to every plain server, which they do not expect (ruling 10). |
 | A silent delegate | It looks like a slow one. Without the wait every message would be sent twice. |
 | Changes of state behind a moderator's endless ancestors | An honest long gap looks the same, and to fill it takes nobody's word. |
 | Two minutes after each unusable older state, once that at our join was unusable too | Where keys are lost, honest older states are unusable as well, and each is a whole download. |
+
+A model took out five of the waits, one at a time, and put each back.
+
+| change | what came of it |
+|---|---|
+| A message passes a lone server's backlog | The live message is shown in time. But `in_a_conversation_with_one_server_nothing_passes_its_backlog` fails: the earlier ones leave the timeline. |
+| A further join counts on any resident's word | The join is prompt. But `another_users_resident_cannot_hang_our_messages_on_an_invented_parent` had not passed after a minute. |
+| We always push our own join after a second | The room hears of the newcomer. But that is a request which ruling 10 forbids, and it was not run against Complement. |
+| A page goes on without a state that takes over 2 s | The scroll still took over 4 s. And a slow peer would [open what a lost setting had closed](bugs/a-long-history-hid-a-setting-that-lost.md). |
+| A further join passes a pending kick | It counts at once, and the engine's tests of further joins show no leak, so that wait may be needless by now. The simulator found [that leak](bugs/a-further-join-led-our-messages-past-a-kick.md), and was not run on this change. |

@@ -12,3 +12,7 @@ the rounds slow down to one a day.
 
 **The cost.** A key that comes after a week is noticed within an hour, and not ten minutes. Each week a member can leave 500 more events on disk, and all
 members 10,000. A hostile member's searches for content never end.
+
+**What failed.** We made strangers' old events count against their quota in the same room. A hundred of them then had that room refuse all strangers' keyless events for good, however empty the disk,
+and `events_without_a_key_count_towards_their_rooms_share_of_the_disk` failed. To keep the quota and still take new events, an acknowledged one would have to be dropped. So the room's share of the disk
+remains their only bound, and `the_events_of_strangers_that_never_get_a_key_stay_within_their_quota` is expected to fail.
