@@ -4,9 +4,6 @@ A model wrote these expected failures. Models had found the bugs, most of them w
 
 | Cause | Test |
 |---|---|
-| The ledger notes no purge. | `a_room_that_was_purged_after_the_backup_stays_purged` |
-| Nor a redaction. | `a_message_that_was_redacted_after_the_backup_stays_so_without_a_peer` |
-| Nor an acknowledgement. | `a_to_device_message_that_was_acknowledged_after_the_backup_does_not_come_again` |
 | The job is only in memory. | `a_job_that_redacts_a_user_goes_on_after_a_restart` |
 | So is a link. | `a_link_in_an_email_outlasts_a_restart` |
 | An invite cannot be delayed. | `a_delayed_invite_is_imported` |

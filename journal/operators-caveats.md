@@ -7,10 +7,10 @@ A model reread each caveat in the pages on disks, operating, retention, PostgreS
 |---|---|---|
 | Without the ledger, a restore revives sessions, names are free, one-time keys repeat, and a rotated key is unknown | unavoidable | A backup of a server that went on and of one that did not are the same bytes. A default cannot know of a second disk. |
 | What never left the server is lost with its disk | unavoidable | There is no other copy. |
-| To-device messages and bridges' events repeat after a restore | open | Each acknowledgement would have to be noted in the ledger. |
+| Bridges' events repeat after a restore | open | Each acknowledgement would have to be noted in the ledger. |
 | Clients keep a lost room or state | open | A sync can only take back what it can name. The ledger names lost rooms, but not state. |
-| A room that was left after the backup looks joined among plain peers | open | The ledger knows of the leave, but has neither that event nor its ancestors. |
-| A restore undoes purges, and redactions that no peer has | open | The ledger has no entries for them. |
+| A room that was left after the backup cannot be joined again among plain peers | open | The ledger knows of the leave, but has neither that event nor its ancestors. |
+| A SQLite database that is put back by hand undoes purges | open | It may be the only copy, and a room cannot be hidden without being erased. |
 | A restored room without a peer signs nothing | unavoidable if it lost an event | A dead peer looks like one that is cut off and has our last event. The ledger does not note sends, so a room that lost none waits too, which is open. |
 | A server that does not know of its loss signs on old state in a partition | unavoidable | It looks like any other start in a partition. |
 | A refresh that was lost ends in a soft logout | unavoidable | The old token may be a thief's, and the backup lacks the new one. |
@@ -36,3 +36,8 @@ A model reread each caveat in the pages on disks, operating, retention, PostgreS
 | Other servers keep a quarantined file, and take a retired key for up to a week | unavoidable | The protocol can recall neither. |
 | Nobody can speak while a room's policy server is down | unavoidable | The room's other servers would hide an event that lacks its signature. |
 | There is no way back to Synapse, to SQLite or to an older build | open | Each would need an export. |
+
+## Commands that are killed
+
+[A script](../lab/audit/killed-commands/run.py) kills `restore`, `restored`, `rotate-key`, `sign-anyway`, `import`, `migrate` and `import-synapse` before each sync, rename and removal, and after each commit on PostgreSQL.
+Each kill is followed by each of those commands or by a start, and then by the first again. Every case begins on SQLite. About a thousand cases found nothing.

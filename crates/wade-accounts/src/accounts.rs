@@ -177,6 +177,10 @@ impl Accounts {
 
     async fn commit_new_account(&self, mut batch: Batch, user: &UserId, role: Role) -> Result<()> {
         batch.set_created(user, now());
+        let id = user.to_owned();
+        let restrict =
+            move |store: &Store| store.restrict_like_lost_account(&id, &mut batch).map(|()| batch);
+        let batch = self.store.read(restrict).await?;
         match self.store.commit(batch).await {
             Ok(_) => {
                 tracing::info!(%user, ?role, "registered");

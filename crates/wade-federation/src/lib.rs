@@ -43,7 +43,7 @@ pub use wade_resync::{
 };
 use wade_rooms::Rooms;
 use wade_store::Store;
-use wade_tasks::{spawn_service, spawn_worker};
+use wade_tasks::spawn_service;
 
 use self::api::{
     Api, EntryRates, KeyHintCache, ReadLimiter, Streams, about::Delegation, peer::RequestChecker,
@@ -205,7 +205,7 @@ impl Federation {
         spawn_service("join confirmations", remote.clone().watch_join_confirmations());
         spawn_service("lost memberships", remote.clone().heed(reminded));
         if store.keeps_a_ledger() {
-            spawn_worker("lost joins", remote.clone().recall_lost_joins(reminders.clone()));
+            remote.recall_lost_joins(reminders.clone()).await;
         }
         spawn_service("lost rooms", remote.clone().seek_our_joins(sighted, reminders));
         let parts = outbound::Parts {

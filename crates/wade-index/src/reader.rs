@@ -39,6 +39,7 @@ pub(crate) fn shown_at(view: &View, place: LogIndex) -> Result<Option<LogEntry>>
     Ok(view.log(place..place.next(), Direction::Forward, Display::Quiet, 1)?.pop())
 }
 
+/// One that has been erased may outlast its redaction.
 pub(crate) fn is_redacted(view: &View, event: &Arc<Event>) -> Result<bool> {
-    Ok(view.shown(event.clone())?.redacted_because.is_some())
+    Ok(event.content().get() == "{}" || view.shown(event.clone())?.redacted_because.is_some())
 }

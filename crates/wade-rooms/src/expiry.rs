@@ -110,6 +110,11 @@ impl Room {
         }
     }
 
+    /// Erases the content of events whose redactions were lost with a disk.
+    pub async fn erase_again(&self, ids: Vec<ruma::OwnedEventId>) -> Result<()> {
+        self.writer().call_first(move |engine| engine.erase_again(&ids)).await
+    }
+
     /// Erases the content of the events that were redacted by `until`.
     pub async fn erase_redacted(&self, until: StreamPosition) -> Result<()> {
         while self.writer().call_first(move |engine| engine.erase_redacted(until)).await? {}

@@ -1,6 +1,9 @@
 //! All the rooms of this server.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use parking_lot::RwLock;
 use ruma::{
@@ -40,6 +43,8 @@ struct Shared {
     adding: parking_lot::Mutex<Roster>,
     /// Held from reading a membership to replacing it from outside the graph.
     outside: RoomLocks,
+    /// The joins that the ledger has and the database has lost, until a peer has said whether they count.
+    lost_joins: RwLock<HashSet<(OwnedRoomId, OwnedUserId)>>,
 }
 
 /// Whether every room on the disk is running.
@@ -64,6 +69,7 @@ impl Rooms {
             by_number: RwLock::default(),
             adding: parking_lot::Mutex::default(),
             outside: RoomLocks::default(),
+            lost_joins: RwLock::default(),
         }));
         // A full disk must not keep the server from starting.
         if let Err(error) = rooms.0.store.read(Store::unlist_purged_rooms).await {
@@ -108,6 +114,23 @@ impl Rooms {
     /// Refuses a room that an admin has blocked. Ask before a join or a knock through another server.
     pub async fn check_not_blocked(&self, id: &RoomId) -> Result<()> {
         blocking::check(&self.0.store, id, Some(Membership::Join)).await
+    }
+
+    /// Begins or ends the time in which [`Self::check_not_lost`] refuses.
+    pub fn set_join_as_lost(&self, room: &RoomId, user: &UserId, is_lost: bool) {
+        let (mut joins, join) = (self.0.lost_joins.write(), (room.to_owned(), user.to_owned()));
+        _ = if is_lost { joins.insert(join) } else { joins.remove(&join) };
+    }
+
+    /// Refuses while a lost join of `user`, or of anybody, may yet bring us back into the room.
+    pub fn check_not_lost(&self, id: &RoomId, user: Option<&UserId>) -> Result<()> {
+        let is_meant =
+            |(room, it): &(_, OwnedUserId)| room == id && user.is_none_or(|user| user == it);
+        let is_lost = self.0.lost_joins.read().iter().any(is_meant);
+        match is_lost && self.get(id).is_none_or(|room| room.status().local_members == 0) {
+            true => Err(Error::CatchingUp),
+            false => Ok(()),
+        }
     }
 
     /// A room that was created, imported or joined here, even if all our users have left it.

@@ -152,11 +152,12 @@ impl Committer {
             memory.follow(changes, written);
         }
         turn.unrecorded = None;
+        // First, so that the ledger's note never names a commit whose entries it lacks.
+        if let Some(ledger) = ledger {
+            ledger.append(&lines, StreamPosition(self.durable().0 + 1));
+        }
         self.durable.store(turn.given.0, Ordering::Release);
         self.change_index.record(turn.given, std::mem::take(&mut turn.touched));
-        if let Some(ledger) = ledger {
-            ledger.append(&lines);
-        }
         Ok(outcomes)
     }
 

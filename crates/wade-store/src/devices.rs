@@ -175,7 +175,8 @@ impl Store {
 impl Batch {
     /// Remembers whose a token is that names no family, for when it has been replaced.
     pub fn add_foreign_token(&mut self, user: &UserId, device: &DeviceId, token: TokenHash) {
-        let sql = "INSERT INTO retired_tokens VALUES (?1, ?2, ?3, 0, NULL, NULL) ON CONFLICT DO NOTHING";
+        let sql =
+            "INSERT INTO retired_tokens VALUES (?1, ?2, ?3, 0, NULL, NULL) ON CONFLICT DO NOTHING";
         self.push(sql, params![token, user, device]);
     }
 

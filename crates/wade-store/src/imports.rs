@@ -117,3 +117,22 @@ impl Batch {
         self.push_at_position(sql, params![user, version, device]);
     }
 }
+
+const FULL_SINCE: &str = "full in Synapse since";
+
+impl Store {
+    pub fn last_reserved_position(&self) -> StreamPosition {
+        StreamPosition(self.runs[0].start.0 - 1)
+    }
+
+    /// The room's place in Synapse's stream of the rooms whose state has become full.
+    pub fn full_in_synapse_since(&self, room: RoomNumber) -> Result<Option<u64>> {
+        self.room_field(room, FULL_SINCE)
+    }
+}
+
+impl Batch {
+    pub fn set_full_in_synapse_since(&mut self, room: RoomNumber, place: u64) {
+        self.set_room_field(room, FULL_SINCE, &place);
+    }
+}

@@ -54,6 +54,12 @@ pub(crate) enum Entry {
     /// An invite, a knock or the end of either, with the JSON of its `Outside`.
     Outside(OwnedUserId, OwnedRoomId, Membership, OwnedEventId, String),
     Peer(OwnedRoomId, OwnedServerName),
+    RoomPurged(OwnedRoomId),
+    /// By one of our users.
+    Redacted(OwnedRoomId, OwnedEventId),
+    /// How far a device has had its messages: a position in each of the last few runs, the latest
+    /// first, and the number of the first message that it has not had.
+    Received(OwnedUserId, OwnedDeviceId, Vec<(u64, u64)>, Option<u64>),
 }
 
 impl Entry {
@@ -91,7 +97,10 @@ impl Entry {
             }
             // The graph may bring an exit after the invite that follows it.
             Self::Membership(.., None) => return None,
+            Self::Received(..) => return None,
             Self::Peer(room, peer) => format!("peer {room} {peer}"),
+            Self::RoomPurged(room) => format!("purge {room}"),
+            Self::Redacted(_, event) => format!("redaction {event}"),
         })
     }
 
@@ -109,6 +118,11 @@ impl Entry {
             _ => None,
         };
         self.subject().into_iter().chain(other)
+    }
+
+    /// Whether it takes away some of a room's history. A restore may be meant to undo that.
+    pub(crate) fn is_removal(&self) -> bool {
+        matches!(self, Self::RoomPurged(_) | Self::Redacted(..))
     }
 
     /// Whether it deletes what no later entry on its subject brings back.

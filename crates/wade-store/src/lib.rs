@@ -75,7 +75,7 @@ pub use self::{
     database::{Database, Succession, Transaction},
     delivery::Cursors,
     error::{Error, Result},
-    lost_entries::LostJoin,
+    lost_entries::{LostExit, LostJoin, LostRemovals},
     numbers::StreamPosition,
     runs::{Loss, Moment},
     sqlite::{Sqlite, SqliteFile, read_slowly_on_this_thread},

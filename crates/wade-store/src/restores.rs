@@ -55,6 +55,12 @@ impl Store {
         self.runs.iter().nth_back(1).is_some_and(|run| run.began() >= time)
     }
 
+    /// The last position of the earlier runs that began before `time`.
+    pub(crate) fn end_of_runs_before(&self, time: u64) -> StreamPosition {
+        let next = self.runs.iter().find(|run| run.began() >= time);
+        StreamPosition(next.unwrap_or(&self.runs[self.runs.len() - 1]).start.0 - 1)
+    }
+
     /// Records in `batch` that the database has been put back to an earlier copy.
     pub fn note_restore(&self, batch: &mut Batch) {
         let present = self.runs[self.runs.len() - 1].number;

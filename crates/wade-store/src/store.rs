@@ -170,6 +170,7 @@ impl Store {
     /// See [`Database::reclaim`].
     pub fn reclaim(&self) -> Result<()> {
         self.has_more_to_reclaim.store(false, Ordering::Relaxed);
+        self.committer.ledger.get().inspect(|ledger| ledger.tidy());
         let is_done = self.database.reclaim();
         self.has_more_to_reclaim.fetch_or(!matches!(is_done, Ok(true)), Ordering::Relaxed);
         is_done.map(drop)

@@ -55,7 +55,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
     store.read(move |_| enrolling.enrol()).await.with_context(|| storage.cannot_use())?;
     let servers = outgoing.servers.clone();
     let transport = Transport::new(identity.clone(), outgoing)?;
-    let rooms = home.open_rooms(&settings.media).await?;
+    let rooms = home.open_rooms(&settings.media, Default::default()).await?;
     spawn(erase_purged_rooms(store.clone()));
     let features = Features::start(
         &identity.server_name,

@@ -8,20 +8,25 @@ use ruma::OwnedRoomId;
 use crate::{
     data_dir::{DataDir, RESTORED_FILE},
     home::Home,
+    removals::Removals,
     rotate_key::reconcile_keys,
     settings::Settings,
     storage::Storage,
 };
 
 /// `wade restored`, which is also the last step of `wade restore` from a `backup`.
-pub(crate) async fn restored(settings: &Settings, backup: Option<&Path>) -> Result<()> {
+pub(crate) async fn restored(
+    settings: &Settings,
+    backup: Option<&Path>,
+    removals: Removals,
+) -> Result<()> {
     let storage = existing_storage(settings)?;
     if backup.is_none() {
         storage.folder.create(RESTORED_FILE, |_| Ok(()))?;
     }
     let home = Home::open(storage, &settings.server_name).await?;
     reconcile_keys(&home, backup).await?;
-    home.open_rooms(&settings.media).await?;
+    home.open_rooms(&settings.media, removals.with_backup_if(backup.is_some())).await?;
     println!("No event will be signed in a shared room until it has caught up with other servers");
     println!(
         "Other rooms wait for `federation.restored_wait_s`, in case a server has joined since"
@@ -32,7 +37,7 @@ pub(crate) async fn restored(settings: &Settings, backup: Option<&Path>) -> Resu
 /// `wade sign-anyway`, for one room or for all.
 pub(crate) async fn sign_anyway(settings: &Settings, room: Option<OwnedRoomId>) -> Result<()> {
     let home = Home::open_stopped(existing_storage(settings)?, &settings.server_name).await?;
-    let rooms = home.open_rooms(&settings.media).await?;
+    let rooms = home.open_rooms(&settings.media, Removals::default()).await?;
     let chosen = match room {
         Some(id) => vec![rooms.get(&id).with_context(|| format!("there is no room {id}"))?],
         None => rooms.all(),

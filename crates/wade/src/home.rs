@@ -13,6 +13,7 @@ use crate::{
     data_dir::{IMPORTING_FILE, RESTORED_FILE, SIGNING_KEY_FILE, UNUSED_KEY_FILE},
     last_commit::LastCommit,
     ledger,
+    removals::Removals,
     secrets::{key_version, new_signing_key},
     storage::Storage,
 };
@@ -137,7 +138,11 @@ impl Home {
 
     /// If the database is known to be older than it was, this sees to it that no one-time key is handed
     /// out twice, that no session comes back, and that no room signs before it has caught up.
-    pub(crate) async fn open_rooms(&self, media: &wade_media::Settings) -> Result<Rooms> {
+    pub(crate) async fn open_rooms(
+        &self,
+        media: &wade_media::Settings,
+        removals: Removals,
+    ) -> Result<Rooms> {
         let Self { identity, store, storage } = self;
         let restored = storage.folder.path().join(RESTORED_FILE);
         let is_restored = restored.try_exists()?;
@@ -149,15 +154,26 @@ impl Home {
         let is_new_loss = is_restored || has_gone_back || storage.has_lost_commits()?;
         // Another process may have dealt with the loss, without what only these ledgers have.
         let mut notes = ledgers.iter().filter_map(|it| LastCommit::in_ledger(it, store).read());
+        // On PostgreSQL the copy comes from a dump, or the loss from a failover that nobody chose.
+        let (removals, mut lost) = (removals.with_backup_if(storage.lease().is_some()), None);
         if is_new_loss || notes.any(|moment| !store.has_seen(moment)) {
+            lost = Some(removals.purge_again(store, &ledgers).await?);
             self.redo_lost_entries(&ledgers, media).await?;
         }
         // Only now, since they remember who is erased.
         let rooms = Rooms::open(store.clone(), identity.clone()).await;
         let rooms = rooms.with_context(|| storage.cannot_use())?;
+        if let Some(lost) = lost {
+            removals.redact_again(lost, store, &rooms).await?;
+        }
         if is_new_loss {
             for room in rooms.all() {
                 room.begin_catching_up().await?;
+            }
+            for (room, exits) in store.lost_exits(&ledgers)? {
+                if let Some(room) = rooms.get(&room) {
+                    room.record_lost_exits(exits).await?;
+                }
             }
             // After the rooms, since the note says that the loss has been dealt with.
             let mut batch = Batch::default();

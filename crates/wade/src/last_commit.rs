@@ -55,9 +55,12 @@ impl LastCommit {
         Some(Moment { position: StreamPosition(position.parse().ok()?), run: run.parse().ok()? })
     }
 
-    /// It is not synced, and a failure is no reason to stop: an old note only misses a loss.
     pub(crate) fn note(&self, store: &Store) {
-        let Moment { position, run } = store.moment(store.position());
+        self.write(store.moment(store.position()));
+    }
+
+    /// It is not synced, and a failure is no reason to stop: an old note only misses a loss.
+    fn write(&self, Moment { position, run }: Moment) {
         let file =
             File::options().write(true).create(true).truncate(false).mode(0o600).open(&self.0);
         let text = format!("{:020} {run:020}\n", position.0);
@@ -66,11 +69,16 @@ impl LastCommit {
         }
     }
 
+    /// The second is the ledger's. The next start copies entries from where that one says.
     pub(crate) async fn follow(mut notes: [Self; 2], store: Store) {
         loop {
             let (head, noted) = (store.changes().head(), store.clone());
             let note = move || {
-                notes.iter().for_each(|it| it.note(&noted));
+                let (moment, [in_folder, in_ledger]) = (noted.moment(noted.position()), &notes);
+                in_folder.write(moment);
+                if noted.complete_ledger() {
+                    in_ledger.write(moment);
+                }
                 notes
             };
             let Ok(written) = wade_tasks::blocking(note).await else { return };

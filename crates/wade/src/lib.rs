@@ -30,6 +30,7 @@ mod migrate;
 mod moderation;
 mod one_port;
 mod process;
+mod removals;
 mod rotate_key;
 mod secrets;
 mod serve;
@@ -46,7 +47,7 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 
 pub use crate::embedded::Embedded;
-use crate::settings::Settings;
+use crate::{removals::Removals, settings::Settings};
 
 /// A Matrix homeserver that joins huge rooms in seconds.
 #[derive(Parser)]
@@ -91,9 +92,13 @@ enum Configured {
     /// Copy the database, the secrets and the uploads into a folder. The server may be running.
     Backup(backup::Backup),
     /// Bring a backup into a data folder that has no database.
-    Restore { folder: PathBuf },
+    Restore {
+        folder: PathBuf,
+        #[command(flatten)]
+        removals: Removals,
+    },
     /// Tell a stopped server that its database is an old copy, so that it catches up before it signs.
-    Restored,
+    Restored(Removals),
     /// Let a stopped server sign events although it has lost some and has not caught up.
     SignAnyway {
         /// Only in this room.
@@ -136,9 +141,14 @@ fn run_with(settings: Settings, command: Configured) -> Result<()> {
         Configured::Import { events } => runtime.block_on(import::import(settings, &events)),
         Configured::ImportSynapse(import) => import.run(&settings, &runtime),
         Configured::Backup(backup) => backup::backup(&settings, backup),
-        Configured::Restore { folder } => backup::restore(&settings, &folder)
-            .and_then(|()| runtime.block_on(catching_up::restored(&settings, Some(&folder)))),
-        Configured::Restored => runtime.block_on(catching_up::restored(&settings, None)),
+        Configured::Restore { folder, removals } => {
+            backup::restore(&settings, &folder).and_then(|()| {
+                runtime.block_on(catching_up::restored(&settings, Some(&folder), removals))
+            })
+        }
+        Configured::Restored(removals) => {
+            runtime.block_on(catching_up::restored(&settings, None, removals))
+        }
         Configured::SignAnyway { room } => {
             runtime.block_on(catching_up::sign_anyway(&settings, room))
         }

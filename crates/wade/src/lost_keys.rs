@@ -2,7 +2,7 @@
 //! of each key that the server has run with, in order.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashSet},
     fs::{self, File},
     io::{self, Write},
     os::unix::fs::OpenOptionsExt,
@@ -81,7 +81,8 @@ pub(crate) async fn follow_ledger(
     Ok(())
 }
 
-/// A database that began empty takes over the ledger of each lost one that had one of its keys.
+/// A database that began empty takes over the ledger of each lost one that had one of its keys. So does a
+/// backup that is restored in the place of such a database.
 fn inherit_ledgers(
     home: &Home,
     ledger: &Path,
@@ -93,42 +94,55 @@ fn inherit_ledgers(
     let mut others = Vec::from_iter(
         files.filter(|it| it != ours && it.extension().is_some_and(|it| it == EXTENSION)),
     );
-    // An earlier import was a trial, and nothing that happened in it counts.
-    if others.is_empty() || store.import()?.is_some() {
-        return Ok(());
-    }
     others.sort();
-    let kept_key = store.began_as_a_restore()?.then(|| identity.verify_key());
-    let is_ours = |it: &Listed| {
-        Some(it.key) == kept_key
-            || old_keys.get(&it.id).is_some_and(|old| old.as_bytes() == it.key.as_bytes())
-    };
     for other in others {
         let (theirs, listed) = (read(&other)?, read(ours)?);
         let is_listed = |it: &Listed| listed.iter().any(|known| known.key == it.key);
-        if theirs.iter().all(is_listed) || !theirs.iter().any(is_ours) {
+        let is_in_use = |it: &Listed| it.key == identity.verify_key();
+        let is_named = |it: &Listed| {
+            old_keys.get(&it.id).is_some_and(|old| old.as_bytes() == it.key.as_bytes())
+        };
+        let lineage = other.file_stem().and_then(|it| it.to_str()?.parse().ok());
+        let is_ours = if lineage > Some(store.lineage()) {
+            theirs.iter().any(|it| is_listed(it) || is_in_use(it) || is_named(it))
+        } else {
+            let has_kept_key = store.began_as_a_restore()?;
+            // An earlier import was a trial, and nothing that happened in it counts.
+            store.import()?.is_none()
+                && theirs.iter().any(|it| has_kept_key && is_in_use(it) || is_named(it))
+        };
+        if !is_ours {
             continue;
         }
-        storage.folder.create(RESTORED_FILE, |_| Ok(()))?;
         let [from, to] = [&other, ours].map(|it| it.with_extension("entries"));
-        if from.try_exists()? {
-            let entries =
-                fs::read(&from).with_context(|| format!("cannot read {}", from.display()))?;
-            append(&to, &entries)?.sync_all()?;
+        let (entries, known) = (read_text(&from)?, read_text(&to)?);
+        let known = HashSet::<_>::from_iter(known.lines().chain([""]));
+        let news = entries.lines().filter(|line| !known.contains(line));
+        let news = String::from_iter(news.flat_map(|line| ["\n", line]));
+        if !news.is_empty() || !theirs.iter().all(is_listed) {
+            storage.folder.create(RESTORED_FILE, |_| Ok(()))?;
+            append(&to, news.as_bytes())?.sync_all()?;
         }
-        // Last, so that a crash has it all done again.
         let later = listed.iter().filter(|it| theirs.iter().all(|other| other.key != it.key));
         fs::write(ours, String::from_iter(theirs.iter().chain(later).map(Listed::line)))?;
+        File::open(ours)?.sync_all()?;
+        // Last, so that a crash has it all done again.
+        fs::remove_file(other)?;
     }
     Ok(())
 }
 
 fn read(file: &Path) -> Result<Vec<Listed>> {
-    let text = match fs::read_to_string(file) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
-        text => text.with_context(|| format!("cannot read {}", file.display()))?,
+    Ok(read_text(file)?.lines().filter_map(Listed::parse).collect())
+}
+
+/// A crash may have torn a line within a letter.
+fn read_text(file: &Path) -> Result<String> {
+    let bytes = match fs::read(file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        bytes => bytes.with_context(|| format!("cannot read {}", file.display()))?,
     };
-    Ok(text.lines().filter_map(Listed::parse).collect())
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
 }
 
 fn append(file: &Path, text: &[u8]) -> Result<File> {

@@ -88,7 +88,14 @@ async fn start_and_serve(settings: Settings, starting_on: &mut Option<Postgres>)
     }
     let after = settings.media.lost_until;
     let some_uploads = home.store.read(move |store| store.some_uploads(after)).await;
-    uploads::check(&settings.media, &some_uploads.with_context(|| home.storage.cannot_use())?)?;
+    let mut some_uploads = some_uploads.with_context(|| home.storage.cannot_use())?;
+    // Only then is the ledger worth reading.
+    if uploads::check(&settings.media, &some_uploads).is_err() {
+        let ledgers = ledger::readable(&home.storage.folder);
+        let deleted = home.store.read(move |store| store.lost_deletions(&ledgers)).await?;
+        some_uploads.retain(|(file, _)| !deleted.contains(file));
+        uploads::check(&settings.media, &some_uploads)?;
+    }
 
     let ledger = ledger::writable(&home.storage.folder);
     lost_keys::follow_ledger(&mut home, &ledger, &settings.federation.conduct.old_keys).await?;

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use wade_client::Memberships;
 use wade_graph::Membership;
 use wade_http::{Incoming, Json, MatrixError, Result};
-use wade_rooms::{Outside, Rooms, View};
+use wade_rooms::{MembershipRecord, Outside, Rooms, View};
 use wade_store::{Batch, Store, rooms::Purge};
 
 use super::{block::set_blocked, unknown};
@@ -39,7 +39,9 @@ pub(crate) async fn delete(
     }
     if body.block {
         set_blocked(&store, &admin, &id, true).await?;
-    } else if rooms.get(&id).is_none() && users_in(&store, &id).await?.is_empty() {
+    }
+    rooms.check_not_lost(&id, None)?;
+    if !body.block && rooms.get(&id).is_none() && users_in(&store, &id).await?.is_empty() {
         return Err(unknown());
     }
     let room = rooms.caught_up(&id).await;
@@ -117,8 +119,8 @@ fn purge(view: &View) -> Result<Batch> {
         let Some(record) = view.membership(&user)? else { continue };
         let mut outside = record.outside;
         if outside.is_none()
-            && let Some(id) = record.event_id
-            && let Some(event) = view.find(&id)?
+            && let Some(id) = &record.event_id
+            && let Some(event) = view.find(id)?
         {
             let pdu = view.shown(event)?.event.json().to_owned();
             outside = Some(Outside {
@@ -132,7 +134,7 @@ fn purge(view: &View) -> Result<Batch> {
         if let Some(outside) = &mut outside {
             outside.declined_at = outside.declined_at.max(Some(MilliSecondsSinceUnixEpoch::now()));
         }
-        batch.detach_membership(&user, view.id(), outside);
+        batch.detach_membership(&user, MembershipRecord { outside, ..record });
     }
     batch.purge_room(view.number(), view.id());
     Ok(batch)

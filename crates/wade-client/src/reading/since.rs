@@ -61,8 +61,8 @@ impl Since {
         }
         let Some(token) = Token::parse(Some(text), store)? else { return Ok(None) };
         // Our own tokens have four parts at most.
-        let imported_after = text.split('_').nth(6).and_then(|number| number.parse().ok());
-        let unsent = Unsent { imported_after, ..unsent };
+        let part = |nth| text.split('_').nth(nth).and_then(|number| number.parse().ok());
+        let unsent = Unsent { imported_after: part(6), full_rooms_after: part(9), ..unsent };
         let latest_lost_date = next().unwrap_or(0);
         Ok(Some(Self {
             token,

@@ -115,6 +115,13 @@ impl Token {
     /// A token from before the server was imported. Its first part is a place among events, by
     /// their *stream ordering*. The import has made those our first positions, which no run gave.
     fn read_synapses(text: &str, store: &Store) -> Option<Self> {
+        // That of `/threads` has no letter, and names the last reply that was given.
+        if let Some((depth, ordering)) =
+            text.split_once('_').filter(|it| it.0.parse::<u64>().is_ok())
+        {
+            let before = ordering.parse::<i64>().ok()?.checked_sub(1)?;
+            return Self::read_synapses(&format!("t{depth}-{before}"), store);
+        }
         let (kind, place) = text.split('_').next()?.split_at_checked(1)?;
         let ordering = match (kind, place.split_once('-')) {
             // With several writers, it begins with the ordering that all of them have reached.

@@ -14,6 +14,8 @@ pub(crate) struct Unsent {
     pub to_device_from: Option<u64>,
     /// Only in a token of Synapse's: the last of its to-device messages that the client was given.
     pub imported_after: Option<u64>,
+    /// Likewise, the last room whose state had become full. Synapse may have held back later ones.
+    pub full_rooms_after: Option<u64>,
 }
 
 impl Unsent {
@@ -24,7 +26,7 @@ impl Unsent {
         let (text, memberships_after) = split_off_number(text, 'M');
         let [receipts_after, memberships_after] =
             [receipts_after, memberships_after].map(|it| it.map(StreamPosition));
-        (text, Self { memberships_after, receipts_after, to_device_from, imported_after: None })
+        (text, Self { memberships_after, receipts_after, to_device_from, ..Self::default() })
     }
 
     pub(crate) fn is_empty(self) -> bool {

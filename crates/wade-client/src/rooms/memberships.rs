@@ -229,6 +229,9 @@ impl Memberships {
 
     /// Also rejects an invite or takes back a knock.
     pub async fn leave(&self, id: &RoomId, user: &UserId, reason: Option<String>) -> Result<()> {
+        if !self.remote.is_joining(id, user).await? {
+            self.rooms.check_not_lost(id, Some(user))?;
+        }
         if let Some(room) = self.rooms.caught_up(id).await {
             self.state_wait.until_caught_up(&room).await?;
             self.state_wait.recognize(&room, user).await?;

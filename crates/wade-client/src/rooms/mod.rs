@@ -49,6 +49,9 @@ const MAX_NESTING: usize = 100;
 
 /// A room that is not here gets the same answer as one that is closed to the user.
 async fn find(rooms: &Rooms, id: &RoomId) -> Result<Room> {
+    if rooms.get(id).is_none() {
+        rooms.check_not_lost(id, None)?;
+    }
     rooms.caught_up(id).await.ok_or_else(not_in_room)
 }
 

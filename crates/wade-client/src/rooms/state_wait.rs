@@ -67,6 +67,7 @@ impl StateWait {
 
     /// The room, once it can tell whether `user` is in it.
     pub(super) async fn find(self, rooms: &Rooms, id: &RoomId, user: &UserId) -> Result<Room> {
+        rooms.check_not_lost(id, Some(user))?;
         let room = find(rooms, id).await?;
         self.recognize(&room, user).await?;
         Ok(room)
@@ -106,6 +107,7 @@ impl StateWait {
         id: &RoomId,
         sender: &UserId,
     ) -> Result<Room> {
+        rooms.check_not_lost(id, Some(sender))?;
         let room = find(rooms, id).await?;
         if may_be_omitted(&room, sender).await? {
             let may_be_joined = tokio::select! {

@@ -84,7 +84,7 @@ pub(super) fn answer(
                 memberships_after: since.filter(|_| owes_memberships),
                 receipts_after: receipts.unsent_after(),
                 to_device_from: to_device.unsent_from,
-                imported_after: None,
+                ..Unsent::default()
             },
         },
         is_lost: ask.is_lost(),
@@ -118,7 +118,8 @@ impl<'a> Answer<'a> {
             ids.extend(rooms.by_id.iter().filter(|(_, room)| room.is_joined()).map(|(id, _)| id));
         }
         let owed_after = ask.unsent.memberships_after;
-        let are_all_due = ask.full_state || ask.has_turned_lazy();
+        let are_all_due =
+            ask.full_state || ask.has_turned_lazy() || ask.held_back_by_synapse_after().is_some();
         if are_all_due || changed.user.has(Kind::Memberships) || owed_after.is_some() {
             let since = owed_after.or(ask.position());
             let is_due = |room: &UserRoom| are_all_due || has_moved(&room.record, since);

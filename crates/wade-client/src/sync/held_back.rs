@@ -11,8 +11,22 @@ use wade_store::change_index::Cursor;
 
 use super::{Ask, update::has_moved};
 
+impl Ask {
+    pub(super) fn held_back_by_synapse_after(&self) -> Option<u64> {
+        self.unsent.full_rooms_after.filter(|_| !self.is_lazy())
+    }
+}
+
 /// Takes `ask` back to the client's last lazy answer, if it has heard nothing of the room since.
 pub(super) fn resume<'a>(mut ask: Cow<'a, Ask>, room: &UserRoom) -> Result<Cow<'a, Ask>> {
+    if let Some((after, graph)) = ask.held_back_by_synapse_after().zip(room.graph.as_ref())
+        && let view = graph.view()
+        && room.is_joined()
+        && view.store().full_in_synapse_since(view.number())? > Some(after)
+    {
+        ask.to_mut().since = Some(Cursor::default());
+        return Ok(ask);
+    }
     let may_have_news = room.is_joined() || has_moved(&room.record, ask.position());
     let until = ask.lazy_until.filter(|_| may_have_news && !ask.was_lazy());
     let (Some(until), Some(since), Some(graph)) = (until, ask.position(), &room.graph) else {

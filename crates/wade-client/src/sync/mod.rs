@@ -77,7 +77,7 @@ pub(crate) async fn sync(
         false => SentMembers::default(),
     };
     let (poll, mut seen) = (poller.poll(user_id, Some(device_id), ask.timeout), ask.since);
-    let mut is_due = ask.has_turned_lazy();
+    let mut is_due = ask.has_turned_lazy() || ask.held_back_by_synapse_after().is_some();
     loop {
         let (asked, sources, mut sent) = (ask.clone(), sources.clone(), sent.clone());
         let read = move |store: &Store, snapshot: &Snapshot| {

@@ -38,6 +38,7 @@ impl ToDevice {
                 batch.remove_imported_to_device(user, device, number);
             }
             batch.remove_to_device(user, device, received);
+            store.note_acknowledgement(user, device, received, &mut batch)?;
             if let Err(error) = store.commit_blocking(batch) {
                 tracing::warn!(%error, "messages that a device has received are kept until its next sync");
             }

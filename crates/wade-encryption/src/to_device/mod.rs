@@ -117,7 +117,7 @@ impl ToDevice {
         }
         checks::name("user ID", sender.as_str())?;
         checks::name("event type", &event_type)?;
-        let id = digest(&json!([origin, message_id]));
+        let id = digest_of_remote(&origin, &message_id);
         let is_from_stranger = self.peers.is_stranger(&origin);
         let (this, user) = (self.clone(), sender.clone());
         let prepare = move |store: &Store| -> Result<_> {
@@ -191,6 +191,16 @@ impl ToDevice {
             Err(error) => Err(error.into()),
         }
     }
+}
+
+/// Has a repeat of that message recognized, though it was Synapse that took the first.
+pub fn remember_imported_message(batch: &mut Batch, origin: &ServerName, message_id: &str) {
+    let id = digest_of_remote(origin, &message_id);
+    batch.add_to_device_id(origin.as_str(), &id, limits::TO_DEVICE_IDS);
+}
+
+fn digest_of_remote(origin: &ServerName, message_id: &impl serde::Serialize) -> [u8; 16] {
+    digest(&json!([origin, message_id]))
 }
 
 fn digest(id: &Value) -> [u8; 16] {

@@ -159,7 +159,7 @@ impl Remote {
         let (began, unanswered) = (self.begin_join(&join).await?, Unanswered::default());
         let since = MilliSecondsSinceUnixEpoch::now();
         let outcome = match self.last_departure(&join.room, &join.user).await {
-            Ok(known) => self.shake_hands(&join, known, &[], &unanswered).await,
+            Ok(known) => self.shake_hands(&join, occasion, known, &[], &unanswered).await,
             Err(failure) => Err(failure),
         };
         let failure = outcome.as_ref().err().filter(|_| unanswered.has_sent_a_join());
@@ -191,11 +191,15 @@ impl Remote {
     async fn shake_hands(
         &self,
         join: &BegunJoin,
+        occasion: Occasion,
         departure: Departure,
         earlier: &[SentJoin],
         unanswered: &Unanswered,
     ) -> Result<()> {
-        self.rooms.check_not_blocked(&join.room).await?;
+        // A block puts no member out.
+        if occasion == Occasion::Asked {
+            self.rooms.check_not_blocked(&join.room).await?;
+        }
         if self.is_deactivated(&join.user).await? {
             return Err(refusal("the account has been deactivated"));
         }

@@ -63,8 +63,10 @@ impl Remote {
             spawn_worker("lost membership", async move {
                 // Most likely the peer has yet to hear of a leave or a kick.
                 time::sleep(remote.first_pause()).await;
-                if let Err(failure) = remote.look_into(&reminder, &turns).await {
-                    tracing::info!(room = %reminder.room, "a reminder was not acted on: {failure}");
+                let Reminder { room, user, .. } = &reminder;
+                match remote.look_into(&reminder, &turns).await {
+                    Ok(()) => remote.rooms.set_join_as_lost(room, user, false),
+                    Err(failure) => tracing::info!(%room, "a reminder was not acted on: {failure}"),
                 }
             });
         }

@@ -12,7 +12,7 @@ use wade_delivery::inbound::Reminders;
 use wade_resync::peer_client::TEMPLATE_LIMITS;
 use wade_rooms::View;
 use wade_store::{LostJoin, Store};
-use wade_tasks::Backoff;
+use wade_tasks::{Backoff, spawn_worker};
 
 use super::Remote;
 
@@ -22,10 +22,15 @@ const ATTEMPTS: u32 = 20;
 const JOINS_AT_ONCE: usize = 16;
 
 impl Remote {
-    pub(crate) async fn recall_lost_joins(self, reminders: Reminders) {
+    pub(crate) async fn recall_lost_joins(&self, reminders: Reminders) {
         let joins = self.store.read(Store::lost_joins).await;
         let joins = joins.inspect_err(|error| tracing::warn!("rooms may not come back: {error}"));
-        let mut joins = joins.unwrap_or_default();
+        let joins = joins.unwrap_or_default();
+        joins.iter().for_each(|it| self.rooms.set_join_as_lost(&it.room, &it.user, true));
+        spawn_worker("lost joins", self.clone().recall_all(joins, reminders));
+    }
+
+    async fn recall_all(self, mut joins: Vec<LostJoin>, reminders: Reminders) {
         for attempt in 0..ATTEMPTS {
             if joins.is_empty() {
                 break;
@@ -35,6 +40,7 @@ impl Remote {
             joins = left.into_iter().flatten().collect();
             time::sleep(BACKOFF.nth(attempt)).await;
         }
+        joins.iter().for_each(|it| self.rooms.set_join_as_lost(&it.room, &it.user, false));
     }
 
     /// Gives `join` back unless its room can decide on it, or all its peers deny it.
@@ -47,6 +53,7 @@ impl Remote {
                 Ok(view.status().local_members > 0 || is_in_graph == Some(true))
             };
             if let Ok(true) = room.read(can_decide).await {
+                self.rooms.set_join_as_lost(&join.room, &join.user, false);
                 return None;
             }
         }
@@ -60,6 +67,9 @@ impl Remote {
             if let Ok(answer) = answer {
                 reminders.find_in(&[answer.pdu], &join.room, peer);
             }
+        }
+        if !may_count {
+            self.rooms.set_join_as_lost(&join.room, &join.user, false);
         }
         may_count.then_some(join)
     }

@@ -37,6 +37,11 @@ type Row = (
 );
 
 pub(super) fn copy(steps: Steps<'_>, rooms: &CopiedRooms) -> Result<()> {
+    let sql = "SELECT room_id, stream_id FROM un_partial_stated_room_stream ORDER BY stream_id";
+    steps.copy("ends of partial states", sql, |(id, place): (OwnedRoomId, u64), batch| {
+        rooms.get(&id).inspect(|room| batch.set_full_in_synapse_since(room.number, place));
+        Ok(())
+    })?;
     steps.copy("memberships", MEMBERSHIPS, |row: Row, batch| {
         let (user, room, version, event, membership, ordering, is_forgotten, Json(json)) = row;
         let version = version.and_then(|version| version.parse().ok());

@@ -19,6 +19,21 @@ pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
         },
     )?;
 
+    // A server repeats only what it has yet to see acknowledged, which is the last that it sent.
+    let sql = "SELECT origin, message_id FROM (
+            SELECT origin, message_id,
+                ROW_NUMBER() OVER (PARTITION BY origin ORDER BY MAX(received_ts) DESC, message_id) AS age
+            FROM device_federation_inbox GROUP BY origin, message_id
+        ) AS taken WHERE age <= 1000 ORDER BY origin, age DESC";
+    steps.copy(
+        "IDs of messages for devices",
+        sql,
+        |(origin, id): (OwnedServerName, String), batch| {
+            wade_encryption::remember_imported_message(batch, &origin, &id);
+            Ok(())
+        },
+    )?;
+
     let sql = "SELECT destination, messages_json FROM device_federation_outbox
                ORDER BY destination, stream_id, messages_json";
     let (step, mut number) = ("undelivered messages for devices", 0);

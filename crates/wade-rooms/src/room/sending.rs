@@ -193,6 +193,17 @@ impl Room {
         self.writer.call(Engine::begin_catching_up).await
     }
 
+    /// Shows these users as having left, if they are all our members. A plain peer tells nothing to a
+    /// server without one, so their exits might never come back.
+    pub async fn record_lost_exits(&self, exits: Vec<wade_store::LostExit>) -> Result<()> {
+        self.writer
+            .call(move |engine| {
+                engine.record_lost_exits(&exits);
+                Ok(())
+            })
+            .await
+    }
+
     /// While the room is catching up, has our next events follow `event`, which is ours and lies on a
     /// branch from before our join.
     pub async fn recover_own_event(&self, event: Verified, origin: OwnedServerName) -> Result<()> {

@@ -47,13 +47,18 @@ pub(crate) fn append(file: &Path, lines: &[Line]) -> io::Result<File> {
     Ok(file)
 }
 
-/// Drops all but each device's latest refresh, and each user's latest invite or knock in a room. Gives the new size.
+/// Drops all but each device's latest refresh and acknowledgement, and each outdated invite or knock. Gives the new size.
 pub(crate) fn compact(file: &Path) -> io::Result<u64> {
     let (mut lines, mut seen) = (read(file)?, HashSet::new());
     lines.sort_by_key(|&(number, _)| std::cmp::Reverse(number));
-    lines.retain(|(_, it)| {
-        !matches!(it, Entry::Refreshed(..) | Entry::Outside(..)) || seen.insert(it.subject())
+    let (count, mut devices) = (lines.len(), HashSet::new());
+    lines.retain(|(_, it)| match it {
+        Entry::Received(user, device, ..) => devices.insert((user.clone(), device.clone())),
+        _ => seen.insert(it.subject()) || !matches!(it, Entry::Refreshed(..) | Entry::Outside(..)),
     });
+    if lines.len() == count {
+        return Ok(fs::metadata(file)?.len());
+    }
     lines.reverse();
     let draft = file.with_added_extension("draft");
     fs::remove_file(&draft).ok();

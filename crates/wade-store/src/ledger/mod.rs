@@ -7,13 +7,21 @@
 
 pub(crate) mod file;
 
-use std::{collections::HashSet, fs, io, path::PathBuf, sync::OnceLock};
+use std::{
+    collections::HashSet,
+    io,
+    path::PathBuf,
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
 use parking_lot::Mutex;
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedUserId};
 
 use crate::{
-    Batch,
+    Batch, StreamPosition,
     ledger_entry::Entry,
     value::{Key, params},
 };
@@ -29,8 +37,12 @@ pub(crate) struct Ledger {
     pub(crate) folder: PathBuf,
     pub(crate) file: PathBuf,
     last_number: Mutex<u64>,
-    /// The size at which the file is next compacted.
+    /// The size at which the file is next compacted. It is locked while the file is written.
     size_limit: Mutex<u64>,
+    /// The first commit whose entries could not be written.
+    pub(crate) behind_since: Mutex<Option<StreamPosition>>,
+    /// Whether the file may have an invite or a knock that a later entry has outdated.
+    may_be_untidy: AtomicBool,
     /// It is read at the first need.
     pub(crate) names: OnceLock<HashSet<OwnedUserId>>,
     /// The delayed events whose restarts need not be noted again.
@@ -44,6 +56,8 @@ impl Ledger {
             file,
             last_number: last_number.into(),
             size_limit: size.next_power_of_two().max(SMALLEST_TO_COMPACT).into(),
+            behind_since: Mutex::default(),
+            may_be_untidy: (size > 0).into(),
             names: OnceLock::new(),
             restarted: Mutex::default(),
         }
@@ -65,8 +79,8 @@ impl Ledger {
         lines
     }
 
-    /// Returns once they are on disk.
-    pub(crate) fn append(&self, lines: &[Line]) {
+    /// Returns once the entries of the commits `since` that position are on disk, or are known not to be.
+    pub(crate) fn append(&self, lines: &[Line], since: StreamPosition) {
         for (_, entry) in lines {
             if let Entry::DelayedEventRestarted(id) = entry {
                 let mut restarted = self.restarted.lock();
@@ -76,30 +90,53 @@ impl Ledger {
                 restarted.insert(id.clone());
             }
         }
-        self.write(lines, |file| {
-            file.sync_all()?;
-            let (size, mut limit) = (file.metadata()?.len(), self.size_limit.lock());
-            if size >= *limit {
-                let compacted = file::compact(&self.file);
-                *limit = SMALLEST_TO_COMPACT.max(2 * compacted.as_ref().unwrap_or(&size));
-                compacted?;
-            }
-            Ok(())
-        });
-    }
-
-    pub(crate) fn append_unsynced(&self, lines: &[Line]) {
-        self.write(lines, |_| Ok(()));
-    }
-
-    /// Their commit cannot be taken back, so a failure is only logged.
-    fn write(&self, lines: &[Line], finish: impl FnOnce(fs::File) -> io::Result<()>) {
-        if !lines.is_empty()
-            && let Err(error) = file::append(&self.file, lines).and_then(finish)
-        {
-            let file = self.file.display();
-            tracing::warn!("a restore could undo a change to an account: {file}: {error}");
+        if let Err(error) = self.write(lines, true) {
+            self.fall_behind(since, &error);
         }
+    }
+
+    /// Those commits cannot be taken back, so their entries are [written later](crate::Store::complete_ledger).
+    pub(crate) fn fall_behind(&self, since: StreamPosition, error: &io::Error) {
+        let file = self.file.display();
+        tracing::warn!("a restore could undo a change until {file} can be written: {error}");
+        self.behind_since.lock().get_or_insert(since);
+    }
+
+    pub(crate) fn write(&self, lines: &[Line], syncs: bool) -> io::Result<()> {
+        if lines.is_empty() {
+            return Ok(());
+        }
+        let mut limit = self.size_limit.lock();
+        if lines.iter().any(|(_, it)| matches!(it, Entry::Membership(..) | Entry::Outside(..))) {
+            self.may_be_untidy.store(true, Ordering::Relaxed);
+        }
+        let file = file::append(&self.file, lines)?;
+        if syncs {
+            // A message that comes twice is not worth a wait for the disk.
+            if !lines.iter().all(|(_, it)| matches!(it, Entry::Received(..))) {
+                file.sync_all()?;
+            }
+            let size = file.metadata()?.len();
+            if size >= *limit {
+                *limit = SMALLEST_TO_COMPACT.max(2 * self.compact().unwrap_or(size));
+            }
+        }
+        Ok(())
+    }
+
+    /// Drops the outdated invites and knocks, whose text may have been redacted or purged since.
+    pub(crate) fn tidy(&self) {
+        let _writing = self.size_limit.lock();
+        if self.may_be_untidy.load(Ordering::Relaxed) {
+            self.compact();
+        }
+    }
+
+    /// Gives the new size. If it fails, the file is whole, and the next attempt does its work.
+    fn compact(&self) -> Option<u64> {
+        let size = file::compact(&self.file);
+        self.may_be_untidy.store(size.is_err(), Ordering::Relaxed);
+        size.inspect_err(|it| tracing::warn!("cannot compact {}: {it}", self.file.display())).ok()
     }
 }
 

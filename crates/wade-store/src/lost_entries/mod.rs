@@ -1,7 +1,9 @@
 //! Keeping the [ledger](crate::ledger), and asking it what the database has lost.
 
+mod acknowledgements;
 mod names_and_rooms;
 mod redo;
+mod removals;
 mod spent_invites;
 #[cfg(test)]
 mod tests;
@@ -11,12 +13,15 @@ use std::{
     path::{Path, PathBuf},
 };
 
-pub use self::names_and_rooms::LostJoin;
+pub use self::{
+    names_and_rooms::LostJoin,
+    removals::{LostExit, LostRemovals},
+};
 use crate::{
-    Moment, Result, Store,
+    Moment, Result, Store, StreamPosition,
     ledger::{Ledger, Line, file},
     ledger_entry::Entry,
-    value::params,
+    value::{Key, params},
 };
 
 impl Store {
@@ -38,10 +43,7 @@ impl Store {
             Some(moment) => (moment.position.0, Vec::new()),
             None => (0, file::read_all([file.clone()])?),
         };
-        let sql = "SELECT line FROM ledger_entries WHERE position >= ?1";
-        let copies: Vec<String> = self.values(sql, params![since])?;
-        let mut missed =
-            Vec::<Line>::from_iter(copies.iter().flat_map(|it| serde_json::from_str(it)));
+        let mut missed = self.copies_since(StreamPosition(since))?;
         missed.retain(|line| known.binary_search_by_key(&line.0, |it| it.0).is_err());
         if size == 0 {
             let users = self.values("SELECT user_id FROM accounts", params![])?;
@@ -52,9 +54,35 @@ impl Store {
         let last_number = stored.flatten().max(known.last().map(|it| it.0)).unwrap_or(0);
         let ledger = Ledger::new(folder, file, size, last_number);
         // A takeover must not wait for the disk.
-        ledger.append_unsynced(&missed);
+        if let Err(error) = ledger.write(&missed, false) {
+            ledger.fall_behind(StreamPosition(since), &error);
+        }
         self.committer.ledger.get_or_init(|| ledger);
         Ok(())
+    }
+
+    /// Writes the entries for which the disk had no room. Says whether the ledger has all of them now.
+    pub fn complete_ledger(&self) -> bool {
+        let Some(ledger) = self.committer.ledger.get() else { return true };
+        let mut behind_since = ledger.behind_since.lock();
+        behind_since.take_if(|&mut since| {
+            self.copies_since(since).is_ok_and(|lines| ledger.write(&lines, true).is_ok())
+        });
+        behind_since.is_none()
+    }
+
+    fn copies_since(&self, since: StreamPosition) -> Result<Vec<Line>> {
+        let sql = "SELECT line FROM ledger_entries WHERE position >= ?1";
+        let copies: Vec<String> = self.values(sql, params![since])?;
+        Ok(copies.iter().flat_map(|it| serde_json::from_str(it)).collect())
+    }
+
+    /// The database's latest entry on the subject of `entry`.
+    fn copy_of(&self, entry: &Entry) -> Result<Option<Line>> {
+        let sql = "SELECT line FROM ledger_entries WHERE subject = ?1 ORDER BY number DESC LIMIT 1";
+        let copy: Option<String> =
+            self.value(sql, params![Key(&entry.subject().unwrap_or_default())])?;
+        Ok(copy.and_then(|it| serde_json::from_str(&it).ok()))
     }
 
     pub fn keeps_a_ledger(&self) -> bool {

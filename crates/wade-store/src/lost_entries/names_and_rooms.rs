@@ -49,6 +49,18 @@ impl Store {
         Ok(ledger.names.get_or_init(|| names.collect()).contains(user))
     }
 
+    /// For a `batch` that adds an account: locks or suspends it, if one of that name was so when it was lost.
+    pub fn restrict_like_lost_account(&self, user: &UserId, batch: &mut Batch) -> Result<()> {
+        for entry in [Entry::Locked, Entry::Suspended] {
+            match self.copy_of(&entry(user.into(), true))? {
+                Some((_, Entry::Locked(_, true))) => batch.set_locked(user, true),
+                Some((_, Entry::Suspended(_, true))) => batch.set_suspended(user, true),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
     pub fn lost_joins(&self) -> Result<Vec<LostJoin>> {
         let Some(ledger) = self.committer.ledger.get() else { return Ok(Vec::new()) };
         if self.time_since_restore()?.is_none() {

@@ -11,6 +11,7 @@ use crate::{
     Batch, Result, Store, Value,
     devices::TokenHash,
     emails::folded,
+    encryption::Received,
     ledger::{Line, file},
     ledger_entry::{Digest, Entry, session_of},
     media::MediaKey,
@@ -40,18 +41,29 @@ struct Redo<'a> {
 }
 
 impl Store {
-    fn lines_in(&self, folders: &[PathBuf]) -> Result<Vec<Line>> {
+    pub(super) fn lines_in(&self, folders: &[PathBuf]) -> Result<Vec<Line>> {
         file::read_all(folders.iter().filter(|it| it.is_dir()).map(|it| self.ledger_file(it)))
     }
 
-    /// Adds to `batch` what the ledgers in `folders` have and the database lacks. Nothing is done twice.
-    /// Gives the files to remove from the media folder once that is committed.
-    pub fn redo_lost_entries(&self, folders: &[PathBuf], batch: &mut Batch) -> Result<Vec<String>> {
+    fn latest_stored(&self) -> Result<Latest> {
         let sql = "SELECT subject, MAX(number) FROM ledger_entries GROUP BY subject";
-        let stored = Latest(self.rows(sql, params![])?.into_iter().collect());
-        let mut lines = self.lines_in(folders)?;
+        Ok(Latest(self.rows(sql, params![])?.into_iter().collect()))
+    }
+
+    /// What the ledgers in `folders` have and the database lacks, oldest first.
+    pub(super) fn lost_lines(&self, folders: &[PathBuf]) -> Result<Vec<Line>> {
+        let (stored, mut lines) = (self.latest_stored()?, self.lines_in(folders)?);
         lines.dedup_by_key(|(number, _)| *number);
         lines.retain(|(number, entry)| !stored.outdates(*number, entry));
+        Ok(lines)
+    }
+
+    /// Adds to `batch` what the ledgers in `folders` have and the database lacks, except the
+    /// [removals](Self::lost_removals). Nothing is done twice.
+    /// Gives the files to remove from the media folder once that is committed.
+    pub fn redo_lost_entries(&self, folders: &[PathBuf], batch: &mut Batch) -> Result<Vec<String>> {
+        let (stored, mut lines) = (self.latest_stored()?, self.lost_lines(folders)?);
+        lines.retain(|(_, entry)| !entry.is_removal());
         let last = HashMap::<_, _>::from_iter(lines.iter().map(|(n, it)| (it.subject(), *n)));
 
         let others = batch.entries.len();
@@ -69,7 +81,7 @@ impl Store {
             }
             // Each logout of all devices may spare another.
             if entry.is_end()
-                || matches!(entry, Entry::LoggedOutEverywhere(..))
+                || matches!(entry, Entry::LoggedOutEverywhere(..) | Entry::Received(..))
                 || last[&entry.subject()] == *number
             {
                 match entry {
@@ -144,11 +156,18 @@ impl Redo<'_> {
             | Entry::EmailAdded(..)
             | Entry::DelayedEventRestarted(_)
             | Entry::Membership(..)
-            | Entry::Peer(..) => {}
+            | Entry::Peer(..)
+            | Entry::RoomPurged(_)
+            | Entry::Redacted(..) => {}
             Entry::Outside(user, room, membership, event, json) => {
                 if let Ok(outside) = serde_json::from_str(json) {
                     batch.set_outside_membership(user, room, *membership, event, outside);
                     batch.disregard_depth_of_early_invite(user, room);
+                }
+            }
+            &Entry::Received(ref user, ref device, ref ends, unsent_from) => {
+                if let Some(until) = store.last_shared_of(ends) {
+                    batch.remove_to_device(user, device, Received { unsent_from, ..until.into() });
                 }
             }
             Entry::PasswordHash(user, Some(hash)) => batch.set_password_hash(user, hash.clone()),

@@ -260,3 +260,44 @@ fn a_deactivation_that_was_undone_deletes_the_users_data_unless_a_server_has_run
         );
     }
 }
+
+fn send_to_phone(batch: &mut Batch, message: &str) {
+    batch.add_to_device(ada(), &["PHONE".into()], "a.test", message);
+}
+
+/// The phone has had a sync at the present position, up to the message that is `postponed`.
+fn acknowledge(store: Store, postponed: Option<u64>) {
+    let (received, mut batch) = (store.position().into(), Batch::default());
+    postponed.inspect(|&number| batch.postpone_to_device(ada(), "PHONE".into(), number));
+    store.commit_blocking(std::mem::take(&mut batch)).unwrap();
+    batch.remove_to_device(ada(), "PHONE".into(), received);
+    store.note_acknowledgement(ada(), "PHONE".into(), received, &mut batch).unwrap();
+    store.commit_blocking(batch).unwrap();
+}
+
+fn inbox(store: Store) -> Vec<String> {
+    let (page, _) = store.to_device(ada(), "PHONE".into(), Default::default(), 10).unwrap();
+    page.into_iter().map(|it| it.json).collect()
+}
+
+#[test]
+fn a_lost_acknowledgement_takes_no_message_that_was_postponed() {
+    let (process, disk, backup) = backed_up(|batch| {
+        log_in(batch, "PHONE", 1);
+        ["sent", "postponed"].iter().for_each(|it| send_to_phone(batch, it));
+    });
+    acknowledge(process.start(&disk), Some(2));
+    assert_eq!(inbox(process.start(&backup)), ["postponed"]);
+}
+
+#[test]
+fn an_acknowledgement_takes_no_message_of_another_history() {
+    let (mut process, disk, backup) = backed_up(|batch| {
+        log_in(batch, "PHONE", 1);
+        send_to_phone(batch, "in both");
+    });
+    process.commit(&disk, |batch| send_to_phone(batch, "in one"));
+    (0..3).for_each(|_| process.commit(&backup, |batch| batch.set_exempt(ada(), true)));
+    acknowledge(process.start(&backup), None);
+    assert_eq!(inbox(process.start(&disk)), ["in one"]);
+}

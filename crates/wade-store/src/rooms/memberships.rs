@@ -242,13 +242,31 @@ impl Batch {
     }
 
     /// Lets a membership that has ended outlive the room's graph, and ends the right to its history.
-    pub fn detach_membership(&mut self, user: &UserId, room: &RoomId, outside: Option<Outside>) {
+    pub fn detach_membership(&mut self, user: &UserId, record: MembershipRecord) {
+        let MembershipRecord { room_id, membership, event_id, outside, .. } = record;
+        let room = &*room_id;
+        if let Some((event, outside)) = event_id.zip(outside.as_ref()) {
+            self.note_outside(user, room, membership, &event, outside);
+        }
         self.push(
             "UPDATE memberships SET outside = ?3, departure = NULL
              WHERE user_id = ?1 AND room_id = ?2 AND membership <> ?4",
             params![user, room, outside, Packed(Membership::Join)],
         );
         self.touch(user, Kind::Memberships);
+    }
+
+    /// Has a restore [set](Self::set_outside_membership) it.
+    pub fn note_outside(
+        &mut self,
+        user: &UserId,
+        room: &RoomId,
+        membership: Membership,
+        event: &EventId,
+        outside: &Outside,
+    ) {
+        let json = serde_json::to_string(outside).expect("it is made of JSON");
+        self.entries.push(Entry::Outside(user.into(), room.into(), membership, event.into(), json));
     }
 
     /// Nobody outside the room's graph can end a join. An invite or knock that follows the end of one
@@ -261,8 +279,7 @@ impl Batch {
         event: &EventId,
         outside: Outside,
     ) {
-        let json = serde_json::to_string(&outside).expect("it is made of JSON");
-        self.entries.push(Entry::Outside(user.into(), room.into(), membership, event.into(), json));
+        self.note_outside(user, room, membership, event, &outside);
         let sql = "DELETE FROM early_invites WHERE user_id = ?1 AND room_id = ?2";
         self.push(sql, params![user, room]);
         if matches!(membership, Membership::Invite | Membership::Knock) {

@@ -7,7 +7,7 @@
 use ruma::{OwnedRoomId, RoomId};
 
 use super::RoomNumber;
-use crate::{Batch, Result, Store, Value, value::params};
+use crate::{Batch, Result, Store, Value, ledger_entry::Entry, value::params};
 
 /// How far the latest purge of a room has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -212,6 +212,7 @@ impl Store {
 
 impl Batch {
     pub fn purge_room(&mut self, number: RoomNumber, id: &RoomId) {
+        self.entries.push(Entry::RoomPurged(id.to_owned()));
         let sql = "INSERT INTO purged_rooms VALUES (?1, ?2, 0) ON CONFLICT DO NOTHING";
         self.push(sql, params![number, id]);
     }

@@ -331,3 +331,17 @@ async fn a_delayed_invite_is_imported() {
     let status = server.client().with_token(ADAS_TOKEN).get(path).await.status;
     assert_eq!(status, 200, "known issue: an import drops a delayed invite");
 }
+
+#[tokio::test]
+async fn a_room_that_synapse_held_back_as_partial_is_given_whole() {
+    let change =
+        format!("INSERT INTO un_partial_stated_room_stream VALUES (2, 'master', '{ROOM}')");
+    let world = World::new();
+    let server = after_synapse(&world, &world.folder("synapse"), &change).await;
+    let ada = server.client().with_token(ADAS_TOKEN);
+
+    for (full_until, is_given) in [(1, true), (2, false)] {
+        let sync = ada.get(&format!("/sync?since=s20_1_0_1_1_1_1_1_0_{full_until}_1")).await.ok();
+        assert_eq!(sync["rooms"]["join"][ROOM].to_string().contains("m.room.create"), is_given);
+    }
+}

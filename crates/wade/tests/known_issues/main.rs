@@ -134,9 +134,18 @@ fixed! { starting:
     a_certificate_with_latin_1_before_it_is_read,
 }
 
-known_issues! { restores:
-    a_room_that_was_left_after_the_backup_stays_left_among_plain_peers
-        => "Alice is joined again at home",
+known_issues! { imports:
+    a_scroll_through_a_fork_goes_on_after_an_import
+        => "the messages come so often",
+}
+
+known_issues! { lost_leaves:
+    a_user_whose_leave_was_lost_can_join_again_among_plain_peers
+        => "her new join gets 503",
+}
+
+fixed! { restores:
+    a_room_that_was_left_after_the_backup_stays_left_among_plain_peers,
 }
 
 known_issues! { everyday_use:
@@ -308,6 +317,8 @@ fixed! { operating:
     a_failover_after_a_restore_is_no_second_restore,
     a_start_after_a_killed_restore_serves_no_empty_server,
     an_import_repeats_no_to_device_message_that_a_client_has_had,
+    a_list_of_threads_goes_on_after_an_import,
+    a_to_device_message_that_synapse_had_taken_is_known_when_it_is_repeated,
     what_an_import_erases_leaves_the_disk,
     wade_does_not_start_on_an_import_that_was_killed_early,
     a_branch_that_synapse_never_fetched_is_fetched_after_an_import,

@@ -18,7 +18,7 @@ use wade_store::{
 };
 use wade_tasks::{Backoff, spawn_worker};
 
-use super::{Departure, is_overtaken, unanswered::Unanswered};
+use super::{Departure, Occasion, is_overtaken, unanswered::Unanswered};
 use crate::{
     AUTHORISER,
     membership::{
@@ -98,6 +98,7 @@ impl Remote {
         began: StreamPosition,
         asked_at: Option<MilliSecondsSinceUnixEpoch>,
     ) -> Result<()> {
+        let occasion = if asked_at.is_some() { Occasion::Asked } else { Occasion::Lost };
         let mut pauses = (1..ATTEMPTS).map(|n| BACKOFF.nth(n - 1));
         loop {
             let under_way = self.joins.begin(join.clone());
@@ -113,7 +114,7 @@ impl Remote {
             let (room, user) = (join.room.clone(), join.user.clone());
             let earlier = self.store.read(move |store| store.sent_joins(&room, &user)).await?;
             let unanswered = Unanswered::default();
-            let outcome = self.shake_hands(&join, departure, &earlier, &unanswered).await;
+            let outcome = self.shake_hands(&join, occasion, departure, &earlier, &unanswered).await;
             if outcome.as_ref().is_err_and(is_overtaken) {
                 return self.end_overtaken(&join, began, asked_at).await;
             }

@@ -105,6 +105,7 @@ impl Engine {
             && draft.stated_membership() == Some(Membership::Leave)
             && draft.state_key.as_deref() == Some(draft.sender.as_str());
         if is_ours && !gives_up && self.catching_up.is_some() {
+            self.refuse_if_exit_is_lost(draft)?;
             Err(Error::CatchingUp)
         } else {
             Ok(())

@@ -2,3 +2,4 @@
 
 pub(super) mod catching_up;
 pub(super) mod join_confirmation;
+mod lost_removals;

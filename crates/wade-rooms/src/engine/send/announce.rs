@@ -227,6 +227,9 @@ impl Engine {
             // We may now be out, and never hear of the unban that an invite cites.
             let depth = (was_joined && event.sender() != user).then(|| event.depth());
             self.buffer.batch.prefer_early_invite(user, room, exit, depth);
+            if !was_joined {
+                self.note_if_end_of_invite(user, membership, &event)?;
+            }
         }
         Ok(())
     }

@@ -334,6 +334,7 @@ impl Engine {
         self.add_to_graph(&event, basis, Arrival::Pushed)?;
         self.record_sent(&event, basis.state)?;
         self.record_own_act(&event);
+        self.note_if_redaction(&event)?;
         self.push_out(&event)?;
         self.announce()?;
         Ok(event)

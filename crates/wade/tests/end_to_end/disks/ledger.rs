@@ -1,6 +1,6 @@
 //! The data folder goes back or is lost, and the ledger beside it stays.
 
-use std::fs;
+use std::{fs, path::PathBuf};
 
 use serde_json::{Value, json};
 
@@ -8,7 +8,7 @@ use super::{
     backups::{back_up, restore},
     copy_disk, put_data_back,
 };
-use crate::harness::{Answer, PASSWORD, Server, User, World};
+use crate::harness::{Answer, PASSWORD, Server, User, World, eventually};
 
 fn proof(name: &str, password: &str) -> Value {
     let identifier = json!({ "type": "m.id.user", "user": name });
@@ -83,7 +83,7 @@ async fn an_old_data_folder_revives_no_token_that_a_refresh_has_replaced() {
     server.client().post("/refresh", refresh).await.refused(401, "M_UNKNOWN_TOKEN");
 }
 
-async fn empty_the_data_folder(server: &mut Server) {
+pub(super) async fn empty_the_data_folder(server: &mut Server) {
     server.kill();
     let key = fs::read(server.data_dir().join("signing.key")).unwrap();
     fs::remove_dir_all(server.data_dir()).unwrap();
@@ -139,44 +139,6 @@ async fn the_ledger_is_in_the_data_folder_if_it_cannot_be_beside_it() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a restore undoes a purge")]
-async fn a_room_that_was_purged_after_the_backup_stays_purged() {
-    let world = World::on_sqlite();
-    let mut server = world.wade().await;
-    let ada = server.user("ada").await;
-    let room = ada.create_public_room().await;
-    let said = ada.say(&room, "Unlawful").await;
-    let backup = back_up(&world, &server);
-    assert!(server.command("rooms").args(["purge", &room]).output().unwrap().status.success());
-    assert_ne!(ada.event(&room, &said).await.status, 200);
-
-    restore(&mut server, &backup);
-    server.start().await;
-
-    assert_ne!(ada.event(&room, &said).await.status, 200, "known issue: a restore undoes a purge");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a restore undoes a redaction")]
-async fn a_message_that_was_redacted_after_the_backup_stays_so_without_a_peer() {
-    let world = World::on_sqlite();
-    let mut server = world.wade().await;
-    let ada = server.user("ada").await;
-    let room = ada.create_public_room().await;
-    let said = ada.say(&room, "Secret").await;
-    let backup = back_up(&world, &server);
-    ada.put(&format!("/rooms/{room}/redact/{said}/1"), json!({})).await.ok();
-    assert_eq!(ada.event(&room, &said).await.ok()["content"], json!({}));
-
-    restore(&mut server, &backup);
-    server.start().await;
-
-    let shown = ada.event(&room, &said).await.ok();
-    assert_eq!(shown["content"], json!({}), "known issue: a restore undoes a redaction");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a restore repeats a to-device message")]
 async fn a_to_device_message_that_was_acknowledged_after_the_backup_does_not_come_again() {
     let world = World::on_sqlite();
     let mut server = world.wade().await;
@@ -192,5 +154,100 @@ async fn a_to_device_message_that_was_acknowledged_after_the_backup_does_not_com
     restore(&mut server, &backup);
     server.start().await;
 
-    assert!(!has_it(&ada.sync(None).await), "known issue: a restore repeats a to-device message");
+    assert!(!has_it(&ada.sync(None).await));
+}
+
+fn entries_file(server: &Server) -> PathBuf {
+    let files = fs::read_dir(server.data_dir().with_extension("ledger")).unwrap();
+    files.map(|it| it.unwrap().path()).find(|it| it.extension().unwrap() == "entries").unwrap()
+}
+
+#[tokio::test]
+async fn a_password_that_the_ledger_could_not_take_is_noted_later() {
+    let world = World::on_sqlite();
+    let mut server = world.wade().await;
+    let (ada, backup) = (server.user("ada").await, back_up(&world, &server));
+    let (file, away) = (entries_file(&server), world.folder("away").join("entries"));
+    fs::rename(&file, &away).unwrap();
+    fs::create_dir(&file).unwrap();
+    change_password(&ada, PASSWORD, "a second password").await;
+    server.user("bob").await;
+    server.stop().await;
+    fs::remove_dir(&file).unwrap();
+    fs::rename(away, file).unwrap();
+    server.start().await;
+
+    restore(&mut server, &backup);
+    server.start().await;
+    log_in(&server, "ada", "a second password").await.ok();
+}
+
+#[tokio::test]
+async fn the_ledger_keeps_no_text_of_a_purged_room() {
+    let world = World::new();
+    let (mut home, peer) = tokio::join!(world.wade(), world.wade());
+    let (ada, bob) = tokio::join!(home.user("ada"), peer.user("bob"));
+    let room = bob.create_room(json!({ "name": "Unlawful" })).await;
+    bob.act(&room, "invite", &ada).await.ok();
+    ada.join(&room, peer.name()).await;
+    let file = entries_file(&home);
+    let has_text = || fs::read_to_string(&file).unwrap().contains("Unlawful");
+    assert!(has_text());
+
+    assert!(home.command("rooms").args(["purge", &room]).output().unwrap().status.success());
+    home.crash_and_restart().await;
+    eventually("the text is gone", async || (!has_text()).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_restore_undoes_nothing_that_was_done_on_an_empty_disk() {
+    let world = World::on_sqlite();
+    let mut server = world.wade().await;
+    let (old_session, backup) = (server.user("ada").await, back_up(&world, &server));
+    empty_the_data_folder(&mut server).await;
+    let ada = server.returning_user("ada").await;
+    let reset = format!("/_synapse/admin/v1/reset_password/{}", ada.id);
+    let operator = server.client().with_token(&server.operator_token());
+    operator.post(&reset, json!({ "new_password": "a second password" })).await.ok();
+    server.stop().await;
+    assert!(server.command("rotate-key").output().unwrap().status.success());
+    server.start().await;
+
+    restore(&mut server, &backup);
+    server.start().await;
+    log_in(&server, "ada", "a second password").await.ok();
+    old_session.get("/account/whoami").await.refused(401, "M_UNKNOWN_TOKEN");
+    let keys = [server.data_dir(), backup].map(|it| fs::read(it.join("signing.key")).unwrap());
+    assert_ne!(keys[0], keys[1]);
+}
+
+#[tokio::test]
+async fn an_account_that_was_lost_while_locked_and_suspended_is_so_when_it_is_made_again() {
+    let world = World::new();
+    let mut server = world.wade().await;
+    let copy = copy_disk(&world, &mut server).await;
+    let eve = server.user("eve").await;
+    for verb in ["suspend", "lock"] {
+        assert!(server.command("users").args([verb, "eve"]).output().unwrap().status.success());
+    }
+
+    put_data_back(&copy, &mut server).await;
+    assert!(server.command("users").args(["create", "eve"]).output().unwrap().status.success());
+
+    let operator = server.client().with_token(&server.operator_token());
+    let account = operator.get(&format!("/_synapse/admin/v2/users/{}", eve.id)).await.ok();
+    assert_eq!([&account["locked"], &account["suspended"]], [true, true]);
+}
+
+#[tokio::test]
+async fn a_second_empty_disk_undoes_nothing_that_was_done_on_the_first() {
+    let mut server = World::on_sqlite().wade().await;
+    empty_the_data_folder(&mut server).await;
+    let block = "/_synapse/admin/v1/rooms/!bad:a.test/block";
+    let operator = |server: &Server| server.client().with_token(&server.operator_token());
+    operator(&server).put(block, json!({ "block": true })).await.ok();
+
+    empty_the_data_folder(&mut server).await;
+
+    assert_eq!(operator(&server).get(block).await.ok()["block"], true);
 }

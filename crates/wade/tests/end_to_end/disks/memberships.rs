@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use serde_json::json;
 
-use super::{copy_disk, put_data_back};
+use super::{copy_disk, ledger::empty_the_data_folder, put_data_back};
 use crate::{
     harness::{Gate, Server, Speaks, User, World, escape, eventually},
     joining::has_membership,
@@ -191,4 +191,98 @@ async fn an_invite_to_another_server_waits_for_the_room_to_catch_up() {
 
     bob.act(room, "invite", ada).await.ok();
     assert_eq!(invites(ada).await, [&**room]);
+}
+
+#[tokio::test]
+async fn a_member_of_a_blocked_room_gets_it_back() {
+    let mut scene = Scene::new().await;
+    let copy = scene.copy_disk().await;
+    let Scene { hub, home, ada, bob, .. } = &mut scene;
+    let room = &ada.create_public_room().await;
+    bob.join(room, hub.name()).await;
+    assert!(home.command("rooms").args(["block", room]).output().unwrap().status.success());
+
+    put_data_back(&copy, home).await;
+
+    is_back(bob, room).await;
+    ada.sees(room, &bob.say(room, "Still here").await).await;
+}
+
+#[tokio::test]
+async fn a_lost_join_is_answered_with_503_until_a_peer_has_said_whether_it_counts() {
+    let mut scene = Scene::new().await;
+    let copy = scene.copy_disk().await;
+    let Scene { hub, gate, home, ada, bob, .. } = &mut scene;
+    let [kept, closed] = &[ada.create_public_room().await, ada.create_public_room().await];
+    bob.join(kept, hub.name()).await;
+    bob.join(closed, hub.name()).await;
+    home.kill();
+    ada.act(closed, "ban", bob).await.ok();
+
+    gate.hold("/make_join/");
+    put_data_back(&copy, home).await;
+    let leave = bob.post(&format!("/rooms/{kept}/leave"), json!({})).await;
+    let state = bob.get(&format!("/rooms/{kept}/state")).await;
+    for answer in [leave, state, bob.try_say(kept, "Too soon").await] {
+        answer.refused(503, "ORG.RIVERBENDCOMMONS.CATCHING_UP");
+    }
+
+    gate.release();
+    is_back(bob, kept).await;
+    let is_refused = async || (bob.try_say(closed, "Banned").await.status == 403).then_some(());
+    eventually("Bob is told that he is out", is_refused).await;
+}
+
+#[tokio::test]
+async fn an_invite_outlasts_an_empty_data_folder() {
+    let world = World::on_sqlite();
+    let (hub, mut home) = tokio::join!(world.wade(), world.wade());
+    let (ada, bob) = tokio::join!(hub.user("ada"), home.user("bob"));
+    let room = private_room(&ada).await;
+    ada.act(&room, "invite", &bob).await.ok();
+
+    empty_the_data_folder(&mut home).await;
+
+    assert_eq!(invites(&home.returning_user("bob").await).await, [room]);
+}
+
+#[tokio::test]
+async fn a_user_whose_leave_was_lost_reads_up_to_it_and_can_join_again_through_a_wade_peer() {
+    let world = World::new();
+    let (hub, mut home) = tokio::join!(world.wade(), world.wade());
+    let (ada, bob) = tokio::join!(hub.user("ada"), home.user("bob"));
+    let room = &ada.create_public_room().await;
+    bob.join(room, hub.name()).await;
+    bob.state(room).await;
+    let (token, copy) = (bob.token_now().await, copy_disk(&world, &mut home).await);
+    let last = bob.say(room, "Goodbye").await;
+    bob.leave(room).await;
+    has_membership(&ada, room, &bob, "leave").await;
+
+    put_data_back(&copy, &mut home).await;
+
+    assert!(bob.sync(Some(&token)).await["rooms"]["leave"][room].is_object());
+    let reads = async || (bob.event(room, &last).await.status == 200).then_some(());
+    eventually("Bob reads his last message", reads).await;
+    bob.join(room, hub.name()).await;
+    ada.sees(room, &bob.say(room, "Back").await).await;
+}
+
+#[tokio::test]
+async fn an_invite_that_was_declined_while_we_were_in_the_room_stays_so() {
+    let mut scene = Scene::new().await;
+    let kim = scene.home.user("kim").await;
+    let copy = scene.copy_disk().await;
+    let Scene { hub, home, ada, bob, .. } = &mut scene;
+    let room = &ada.create_public_room().await;
+    ada.act(room, "invite", &kim).await.ok();
+    bob.join(room, hub.name()).await;
+    bob.state(room).await;
+    kim.leave(room).await;
+    bob.leave(room).await;
+    has_membership(ada, room, bob, "leave").await;
+
+    put_data_back(&copy, home).await;
+
+    assert_eq!(invites(&kim).await, [""; 0]);
 }

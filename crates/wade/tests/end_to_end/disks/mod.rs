@@ -12,6 +12,7 @@ mod memberships;
 mod old;
 mod order;
 mod power;
+mod removals;
 mod shares;
 mod tokens;
 mod uploads;

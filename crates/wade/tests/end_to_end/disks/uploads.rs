@@ -81,3 +81,20 @@ async fn a_process_that_does_not_share_the_media_folder_neither_stands_by_nor_ta
     active.stop().await;
     assert!(late.refuses_to_start().await.contains("lacks uploads"));
 }
+
+#[tokio::test]
+async fn a_database_that_has_lost_the_deletion_of_an_upload_starts() {
+    let mut server = World::on_postgres().wade().await;
+    let ada = server.user("ada").await;
+    let uri = upload(&ada, "spam", "x/y", b"Spam").await;
+    let dump = server.postgres().map(|(cluster, url)| cluster.dump(url).unwrap()).unwrap();
+    let mxc = format!("mxc://{uri}");
+    assert!(server.command("media").args(["delete", &mxc]).output().unwrap().status.success());
+    server.stop().await;
+
+    let (cluster, url) = server.postgres().unwrap();
+    cluster.sql(url, &dump).unwrap();
+    server.start().await;
+
+    ada.get(&download_path(&uri)).await.refused(404, "M_NOT_FOUND");
+}

@@ -1,0 +1,86 @@
+//! Redactions and exits whose events were lost with a disk, and of which the ledger knows.
+
+use ruma::{OwnedEventId, UserId};
+use wade_graph::{AuthEvents, Draft, Event, Graph, Membership, Slot, Unauthorized};
+use wade_store::LostExit;
+
+use crate::{Outside, Result, engine::Engine, redactions::is_by_same_server};
+
+impl Engine {
+    /// Notes it in the ledger if `event`, which we have just signed, redacts another.
+    pub(crate) fn note_if_redaction(&mut self, event: &Event) -> Result<()> {
+        if let Some(id) = event.redacts(self.version)
+            && let Some(target) = self.buffer.find(&id)?
+            && (is_by_same_server(event, &*self.buffer.event(target)?) || self.may_redact(event)?)
+        {
+            self.buffer.batch.note_redaction(event.room_id(), id);
+        }
+        Ok(())
+    }
+
+    fn may_redact(&self, event: &Event) -> Result<bool> {
+        Ok(AuthEvents::load(&self.buffer, &event.auth)?.may_redact(self.version, event.sender()))
+    }
+
+    /// Notes it in the ledger if `exit` ends the invite or the knock that `user` is shown. After a restore
+    /// we may not be in the room to hear of that again.
+    pub(crate) fn note_if_end_of_invite(
+        &mut self,
+        user: &UserId,
+        membership: Membership,
+        exit: &Event,
+    ) -> Result<()> {
+        if let Some(record) = self.cache().store.membership(user, exit.room_id())?
+            && matches!(record.membership, Membership::Invite | Membership::Knock)
+            && record.event_id.is_some_and(|id| exit.auth_events().contains(&id))
+            && self.is_shared()
+        {
+            let outside = Outside {
+                pdu: self.cache().redacted_copy(exit).json().to_owned(),
+                stripped_state: Vec::new(),
+                declined_at: (exit.sender() == user).then(|| exit.origin_server_ts()),
+                via: Vec::new(),
+            };
+            self.buffer.batch.note_outside(user, exit.room_id(), membership, exit.id(), &outside);
+        }
+        Ok(())
+    }
+
+    /// See [`crate::Room::erase_again`]. Call it first in a turn.
+    pub(crate) fn erase_again(&mut self, ids: &[OwnedEventId]) -> Result<()> {
+        let mut events = Vec::new();
+        for id in ids {
+            events.extend(self.buffer.find(id)?.map(|it| self.buffer.event(it)).transpose()?);
+        }
+        // Our state must have the same content as our peers', who may not have had the redaction.
+        events.retain(|event| event.state_key().is_none() || !self.is_shared());
+        self.erase_all(&events)
+    }
+
+    /// See [`crate::Room::record_lost_exits`].
+    pub(crate) fn record_lost_exits(&mut self, exits: &[LostExit]) {
+        if self.is_shared() && exits.len() == self.announced.local_members() as usize {
+            for (user, time) in exits {
+                self.record_departure(user, *time);
+                let (end, room) = (Some(self.mark()), &self.buffer.cache.id);
+                self.buffer.batch.set_membership(user, room, Membership::Leave, None, end);
+            }
+        }
+    }
+
+    /// A user whom the state counts in only for lack of their exit need not wait to be refused.
+    pub(super) fn refuse_if_exit_is_lost(&self, draft: &Draft) -> Result<()> {
+        let member = self.current.state().event(&self.buffer, Slot::member(&draft.sender))?;
+        if let Some(join) = member.filter(|it| it.membership() == Some(Membership::Join))
+            && draft.stated_membership().is_none()
+            && self.departures.has_ended(&self.buffer, &join)?
+        {
+            return Err(Unauthorized("the user has left the room".to_owned()).into());
+        }
+        Ok(())
+    }
+
+    fn is_shared(&self) -> bool {
+        self.outbox.destinations().servers().next().is_some()
+    }
+}

@@ -1,0 +1,100 @@
+//! The purges, redactions and exits that the ledger has and the database has lost. It takes the rooms to redo them.
+
+use std::{collections::BTreeMap, path::PathBuf};
+
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, UInt};
+use wade_graph::Membership;
+
+use crate::{
+    Batch, Result, Store, ledger_entry::Entry, media::MediaKey, rooms::RoomNumber, value::params,
+};
+
+#[derive(Default)]
+pub struct LostRemovals {
+    pub purged: Vec<OwnedRoomId>,
+    /// It purges those again. The rooms must not be open yet.
+    pub purge: Batch,
+    pub redacted: BTreeMap<OwnedRoomId, Vec<OwnedEventId>>,
+    /// It says that all are dealt with.
+    pub done: Batch,
+}
+
+pub type LostExit = (OwnedUserId, MilliSecondsSinceUnixEpoch);
+
+impl Store {
+    pub fn lost_removals(&self, folders: &[PathBuf]) -> Result<LostRemovals> {
+        let mut lost = LostRemovals::default();
+        for line @ (number, entry) in &self.lost_lines(folders)? {
+            match entry {
+                Entry::RoomPurged(id) => {
+                    for room in self.rooms_unchanged_without(*number, id)? {
+                        lost.purge.purge_room(room, id);
+                        // Those who were still in it get their exits from other entries.
+                        let sql = "DELETE FROM memberships WHERE room_id = ?1 AND outside IS NULL";
+                        lost.purge.push(sql, params![&**id]);
+                        lost.purged.push(id.clone());
+                    }
+                }
+                Entry::Redacted(room, event) => {
+                    lost.redacted.entry(room.clone()).or_default().push(event.clone());
+                }
+                _ => continue,
+            }
+            lost.done.keep_copy_of(line);
+        }
+        lost.purge.entries.clear();
+        Ok(lost)
+    }
+
+    /// The files of the uploads that the database lists, though they have been deleted.
+    pub fn lost_deletions(&self, folders: &[PathBuf]) -> Result<Vec<String>> {
+        let mut files = Vec::new();
+        for (_, entry) in self.lost_lines(folders)? {
+            if let Entry::UploadDeleted(server, id) = entry {
+                files.extend(self.media(&MediaKey::original(&server, &id))?.map(|it| it.file));
+            }
+        }
+        Ok(files)
+    }
+
+    /// The users who are joined by the database, and whom the ledger has last seen go out.
+    pub fn lost_exits(&self, folders: &[PathBuf]) -> Result<BTreeMap<OwnedRoomId, Vec<LostExit>>> {
+        let (mut last, mut lost) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+        for (number, entry) in self.lines_in(folders)? {
+            if let Entry::Membership(user, room, join) = entry {
+                last.insert((user, room), join.is_none().then_some(number));
+            }
+        }
+        for ((user, room), exit) in last {
+            if let Some(number) = exit
+                && let Some(record) = self.membership(&user, &room)?
+                && record.membership == Membership::Join
+                && let join = Entry::Membership(user.clone(), room.clone(), record.event_id)
+                && !matches!(self.copy_of(&join)?, Some((it, Entry::Membership(..))) if it > number)
+                && !self.rooms_unchanged_without(number, &room)?.is_empty()
+            {
+                let time = MilliSecondsSinceUnixEpoch(UInt::new_saturating(number / 1000));
+                lost.entry(room).or_default().push((user, time));
+            }
+        }
+        Ok(lost)
+    }
+
+    /// The rooms with that ID that have had no event since a server first ran without the entry.
+    fn rooms_unchanged_without(&self, number: u64, id: &RoomId) -> Result<Vec<RoomNumber>> {
+        let (parted, mut unchanged) = (self.end_of_runs_before(number / 1000), Vec::new());
+        for room in self.values("SELECT room FROM rooms WHERE room_id = ?1", params![id])? {
+            let log_end = |at| Result::Ok(self.mark(room, at)?.map(|(_, mark)| mark.log_end));
+            let [then, now]: [Result<_>; 2] = [parted, self.position()].map(log_end);
+            unchanged.extend((then? == now?).then_some(room));
+        }
+        Ok(unchanged)
+    }
+}
+
+impl Batch {
+    /// Keeps a restore from showing the event again.
+    pub fn note_redaction(&mut self, room: &RoomId, target: OwnedEventId) {
+        self.entries.push(Entry::Redacted(room.to_owned(), target));
+    }
+}

@@ -1,0 +1,126 @@
+//! Purges and redactions that the database has lost and the ledger has.
+
+use std::fs;
+
+use serde_json::json;
+
+use super::{
+    backups::{back_up, restore},
+    copy_disk, put_data_back,
+};
+use crate::harness::{Server, User, World};
+
+/// A server, its user, her room, and her message there.
+async fn with_a_message(world: &World) -> (Server, User, String, String) {
+    let server = world.wade().await;
+    let ada = server.user("ada").await;
+    let room = ada.create_public_room().await;
+    let said = ada.say(&room, "Secret").await;
+    (server, ada, room, said)
+}
+
+fn purge(server: &Server, room: &str) {
+    assert!(server.command("rooms").args(["purge", room]).output().unwrap().status.success());
+}
+
+async fn redact(user: &User, room: &str, event: &str) {
+    user.put(&format!("/rooms/{room}/redact/{event}/1"), json!({})).await.ok();
+}
+
+#[tokio::test]
+async fn a_room_that_was_purged_after_the_backup_stays_purged() {
+    let world = World::on_sqlite();
+    let (mut server, ada, room, said) = with_a_message(&world).await;
+    let (token, backup) = (ada.token_now().await, back_up(&world, &server));
+    purge(&server, &room);
+    assert_ne!(ada.event(&room, &said).await.status, 200);
+
+    restore(&mut server, &backup);
+    server.start().await;
+
+    assert_ne!(ada.event(&room, &said).await.status, 200);
+    assert!(ada.sync(Some(&token)).await["rooms"]["leave"][&room].is_object());
+}
+
+async fn stays_purged_in_a_copy_that_is_put_back(world: World) -> bool {
+    let (mut server, ada, room, said) = with_a_message(&world).await;
+    let copy = copy_disk(&world, &mut server).await;
+    purge(&server, &room);
+    put_data_back(&copy, &mut server).await;
+    ada.event(&room, &said).await.status != 200
+}
+
+#[tokio::test]
+async fn a_purge_that_postgresql_has_lost_is_done_again() {
+    assert!(stays_purged_in_a_copy_that_is_put_back(World::on_postgres()).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an old data folder undoes a purge")]
+async fn a_purged_room_is_not_shown_from_an_old_data_folder() {
+    let stays_purged = stays_purged_in_a_copy_that_is_put_back(World::on_sqlite()).await;
+    assert!(stays_purged, "known issue: an old data folder undoes a purge");
+}
+
+#[tokio::test]
+async fn a_lost_purge_takes_no_room_in_which_somebody_has_spoken_since() {
+    let world = World::on_postgres();
+    let (mut server, ada, room, _) = with_a_message(&world).await;
+    let copy = copy_disk(&world, &mut server).await;
+    purge(&server, &room);
+    server.stop().await;
+    let (ledger, away) = (server.data_dir().with_extension("ledger"), world.folder("away"));
+    fs::rename(&ledger, &away).unwrap();
+    put_data_back(&copy, server.set("federation.restored_wait_s", 0)).await;
+    ada.say(&room, "Newer").await;
+
+    server.stop().await;
+    server.lose_ledger();
+    fs::rename(away, ledger).unwrap();
+    server.start().await;
+
+    assert_eq!(ada.history(&room).await, ["Secret", "Newer"]);
+}
+
+#[tokio::test]
+async fn a_message_that_was_redacted_after_the_backup_stays_so_without_a_peer() {
+    let world = World::on_sqlite();
+    let (mut server, ada, room, said) = with_a_message(&world).await;
+    let edit = json!({
+        "body": "Edited",
+        "m.new_content": { "body": "Edited" },
+        "m.relates_to": { "rel_type": "m.replace", "event_id": said },
+    });
+    ada.put(&format!("/rooms/{room}/send/m.room.message/edit"), edit).await.ok();
+    let backup = back_up(&world, &server);
+    redact(&ada, &room, &said).await;
+    assert_eq!(ada.event(&room, &said).await.ok()["content"], json!({}));
+
+    restore(&mut server, &backup);
+    server.start().await;
+
+    let shown = ada.event(&room, &said).await.ok();
+    assert_eq!(shown["content"], json!({}));
+    assert!(!shown.to_string().contains("Edited"), "{shown}");
+}
+
+#[tokio::test]
+async fn an_operator_can_restore_a_backup_to_undo_a_purge_and_a_redaction() {
+    let world = World::on_sqlite();
+    let (mut server, ada, room, said) = with_a_message(&world).await;
+    let backup = back_up(&world, &server);
+    redact(&ada, &room, &said).await;
+    purge(&server, &room);
+    restore(&mut server, &backup);
+    server.start().await;
+
+    server.kill();
+    fs::remove_dir_all(server.data_dir()).unwrap();
+    let output = server.command("restore").arg(backup).arg("--undo-removals").output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    server.set("federation.restored_wait_s", 0).start().await;
+    server.crash_and_restart().await;
+
+    ada.say(&room, "Back").await;
+    assert_eq!(ada.history(&room).await, ["Secret", "Back"]);
+}
