@@ -4,9 +4,6 @@ A model wrote these expected failures. Models had found the bugs, most of them w
 
 | Cause | Test |
 |---|---|
-| The ledger notes no purge. | `a_room_that_was_purged_after_the_backup_stays_purged` |
-| Nor a redaction. | `a_message_that_was_redacted_after_the_backup_stays_so_without_a_peer` |
-| Nor an acknowledgement. | `a_to_device_message_that_was_acknowledged_after_the_backup_does_not_come_again` |
 | An invite cannot be delayed. | `a_delayed_invite_is_imported` |
 | An encrypted event that is not sticky passes for a message. | `a_calls_encrypted_signalling_marks_no_mention_as_read` |
 | Not traced. | `a_message_that_a_filter_hides_still_raises_the_counts` |
