@@ -10,7 +10,6 @@ A model wrote these expected failures. Models had found the bugs, most of them w
 | A device has one token. | `both_tokens_of_a_device_work_after_an_import` |
 | An invite cannot be delayed. | `a_delayed_invite_is_imported` |
 | An encrypted event that is not sticky passes for a message. | `a_calls_encrypted_signalling_marks_no_mention_as_read` |
-| Not traced. | `a_message_that_a_filter_hides_still_raises_the_counts` |
 | Nobody tells an outsider that its invite has lost. | `an_invite_that_loses_to_its_senders_ban_ends_though_we_are_not_in_the_room` |
 | The knock's template is from before the leave, and it is signed after. It wins in the room, but not at home. | `a_repeated_knock_that_crosses_a_leave_is_shown_as_the_room_has_it` |
 | `WIDEST_CUT` | `the_pages_of_an_excerpt_have_every_branch_however_wide_it_is` |

@@ -26,8 +26,8 @@ use self::{
 use crate::sharing::{Sharing, is_remote_member, require_own_user};
 
 const EDU_TYPE: &str = "m.receipt";
-/// Other servers' users' receipts only put a picture beside a message.
-const MAX_REMOTE_THREADS: u32 = 20;
+/// For each user of another server, which can invent any number of threads that we know nothing of.
+const MAX_UNKNOWN_THREADS: u32 = 20;
 const PER_COMMIT: usize = 500;
 /// One receipt, with its list of events. Real ones have about 100 bytes.
 const MAX_BYTES: usize = 64 << 10;
@@ -225,19 +225,27 @@ fn checked(view: &View, claimed: Vec<Claimed>) -> wade_rooms::Result<(Batch, usi
         ) {
             omitted += 1;
         }
+        let read = EventId::parse(&event_id).ok();
+        let is_known = match (&data.thread, &read) {
+            (ReceiptThread::Thread(root), Some(read)) => {
+                threads::is_known(view, root, read.clone())?
+            }
+            (ReceiptThread::Thread(_), None) => false,
+            _ => true,
+        };
         let receipt = Receipt {
             room_id: view.id().to_owned(),
             user_id,
             is_private: false,
             thread,
-            log_index: match EventId::parse(&event_id) {
-                Ok(id) => log_index(view, &id)?.flatten(),
-                Err(_) => None,
+            log_index: match read.filter(|_| is_known) {
+                Some(id) => log_index(view, &id)?.flatten(),
+                None => None,
             },
             event_id,
             time: data.ts.unwrap_or_else(MilliSecondsSinceUnixEpoch::now).get().into(),
         };
-        batch.set_receipt(&receipt, Some(MAX_REMOTE_THREADS));
+        batch.set_receipt(&receipt, (!is_known).then_some(MAX_UNKNOWN_THREADS));
     }
     Ok((batch, omitted))
 }

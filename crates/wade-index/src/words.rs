@@ -72,11 +72,19 @@ fn stands_alone(c: char) -> bool {
 
 /// The words that a text must all have, in lower case.
 #[derive(Clone, Debug)]
-pub struct Query(Vec<String>);
+pub struct Query {
+    words: Vec<String>,
+    /// Its stretches in scripts without spaces, which the text must have unbroken.
+    runs: Vec<String>,
+}
 
 impl Query {
     pub fn new(term: &str) -> Self {
-        Self(split(&term.to_lowercase()).take(SEARCH_WORDS).map(str::to_owned).collect())
+        let runs = term.split(|c| !stands_alone(c)).filter(|run| run.chars().count() > 1);
+        Self {
+            words: split(&term.to_lowercase()).take(SEARCH_WORDS).map(str::to_owned).collect(),
+            runs: runs.take(SEARCH_WORDS).map(str::to_owned).collect(),
+        }
     }
 
     /// For a pattern that has a wildcard between each two `pieces`. What follows a wildcard may be the
@@ -94,7 +102,7 @@ impl Query {
     }
 
     pub fn words(&self) -> &[String] {
-        &self.0
+        &self.words
     }
 
     /// The share of the text's words that match. `None` unless every word of the query is found.
@@ -104,10 +112,13 @@ impl Query {
             None => word == wanted,
         };
         let text = text.to_lowercase();
-        if !self.0.iter().all(|wanted| split(&text).any(|word| finds(wanted, word))) {
+        if !self.runs.iter().all(|run| text.contains(run))
+            || !self.words.iter().all(|wanted| split(&text).any(|word| finds(wanted, word)))
+        {
             return None;
         }
-        let matching = split(&text).filter(|word| self.0.iter().any(|wanted| finds(wanted, word)));
+        let matching =
+            split(&text).filter(|word| self.words.iter().any(|wanted| finds(wanted, word)));
         let matching = matching.count();
         (matching > 0).then(|| matching as f64 / split(&text).count() as f64)
     }
@@ -131,7 +142,7 @@ impl WordFilter {
     /// False only if no text of the block matches.
     pub(crate) fn may_match(&self, query: &Query) -> bool {
         let has = |key| probes(key, self.0.len()).all(|(byte, bit)| self.0[byte] & bit != 0);
-        !self.0.is_empty() && query.0.iter().flat_map(|word| keys(word)).all(has)
+        !self.0.is_empty() && query.words.iter().flat_map(|word| keys(word)).all(has)
     }
 }
 
@@ -170,6 +181,16 @@ mod tests {
         }
         for term in ["", "?", "sol", "dering", "soldering iron", "今天"] {
             assert_eq!(Query::new(term).rank(text), None, "{term}");
+        }
+    }
+
+    #[test]
+    fn a_word_in_a_script_without_spaces_is_not_found_in_scattered_letters() {
+        for (term, has, lacks) in
+            [("นม", "ฉันดื่มนมสด", "วันนี้มีประชุม"), ("すいか", "すいかが好き", "いいですか")]
+        {
+            let query = Query::new(term);
+            assert!(query.rank(has).is_some() && query.rank(lacks).is_none(), "{term}");
         }
     }
 

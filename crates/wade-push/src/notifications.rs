@@ -79,6 +79,8 @@ struct Preferences {
     stored_rules: Option<String>,
     rules: CompiledRules,
     ignored: IgnoredUsers,
+    /// What came before this is judged by the rules of its own time too.
+    set_at: StreamPosition,
 }
 
 /// What a user wanted for the events of a time that has ended.
@@ -94,6 +96,7 @@ impl Preferences {
             stored_rules: rules.map(|json| json.get().to_owned()),
             rules: CompiledRules::new(&PushRulesContent::new(user_id, rules).global),
             ignored,
+            set_at: StreamPosition::default(),
         }
     }
 
@@ -183,15 +186,20 @@ impl UserProgress {
     ) -> wade_store::Result<()> {
         /// What the default rules take once they are compiled.
         const DEFAULT_RULES_BYTES: usize = 8192;
+        let set_at = store.push_settings_set_at(user_id)?;
         let stored = PushRulesContent::stored(store, user_id)?;
         let stored_rules = stored.as_ref().map(|json| json.get().to_owned());
         let ignored = IgnoredUsers::read(store, user_id, servers.clone())?;
-        let is_same =
-            |old: &Preferences| old.stored_rules == stored_rules && old.ignored == ignored;
+        let is_same = |old: &Preferences| {
+            old.stored_rules == stored_rules && old.ignored == ignored && old.set_at == set_at
+        };
         if !self.preferences.as_ref().is_some_and(is_same) {
             let own_bytes = stored_rules.as_ref().map_or(0, String::len);
             self.weight = DEFAULT_RULES_BYTES + 3 * own_bytes + ignored.weight();
-            self.preferences = Some(Preferences::new(user_id, stored.as_deref(), ignored));
+            self.preferences = Some(Preferences {
+                set_at,
+                ..Preferences::new(user_id, stored.as_deref(), ignored)
+            });
             self.rooms.clear();
         }
         Ok(())
@@ -209,6 +217,12 @@ impl Recipient<'_> {
         let (room, read) = (&self.user.rooms[view.id()], self.user.receipts.get(view.id()));
         let read = read.map(|read| read.with_late_messages(view, room.last_late)).transpose()?;
         Ok(room.unread.counts(&read.unwrap_or_default()))
+    }
+
+    /// Whether an event from `start` up to `mark` has notified the user, or shown that they have read one that had.
+    pub fn has_new_counts(&mut self, view: &View, start: LogIndex, mark: Mark) -> Result<bool> {
+        self.advance(&[(view, mark)])?;
+        Ok(self.user.rooms[view.id()].last_counted >= Some(start))
     }
 
     /// What is unread from `start` up to `mark`, oldest first: the newest `limit` notifications,

@@ -128,12 +128,22 @@ fn parse(
     (parsed.member_count, parsed.index) = (member_count(view, entry, mark)?, Some(event.index));
     let restricted = (!view.is_shared(entry)?).then(|| entry.clone());
     let entry_bytes = restricted.as_ref().map_or(0, |it| it.event.size());
+    let is_redacted = view.shown(event.clone())?.redacted_because.is_some();
+    // Erased content names no thread. The index still has a reply's, but not a reaction's.
+    let thread = match thread_of(view, &parsed.content, MAX_RELATION_HOPS)? {
+        None if is_redacted && is_speech => {
+            view.store().root_of_reply(view.number(), *log_index)?.map(|root| root.event_id())
+        }
+        thread => thread,
+    };
+    let is_adrift = event.type_name() == "m.reaction"
+        && parsed.content["m.relates_to"]["event_id"].as_str().is_none();
     Ok(Some(Arc::new(TimelineEvent {
         log_index: *log_index,
         time: event.origin_server_ts(),
-        thread: thread_of(view, &parsed.content, MAX_RELATION_HOPS)?,
-        is_redacted: view.shown(event.clone())?.redacted_because.is_some(),
-        is_speech,
+        thread,
+        is_redacted,
+        is_speech: is_speech && !is_adrift,
         is_late: view
             .store()
             .log_row(view.number(), *log_index)?

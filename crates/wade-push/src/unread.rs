@@ -97,8 +97,12 @@ impl Unread {
         }
     }
 
-    pub(crate) fn read_thread(&mut self, thread: &Thread, until: LogIndex) {
-        self.0.get_mut(thread).into_iter().for_each(|sets| sets.remove_before(until));
+    /// Says whether the thread had any.
+    pub(crate) fn read_thread(&mut self, thread: &Thread, until: LogIndex) -> bool {
+        let Some(sets) = self.0.get_mut(thread) else { return false };
+        let had_any = !(sets.plain.is_empty() && sets.highlights.is_empty());
+        sets.remove_before(until);
+        had_any
     }
 
     /// Drops what the receipts cover, and the oldest of too many that do not highlight.

@@ -81,6 +81,17 @@ impl Batch {
         if room.is_none() {
             self.keep_push_settings(user, event_type);
         }
+        self.import_account_data(user, room, event_type, content);
+    }
+
+    /// Sets it as if it had always been so.
+    pub fn import_account_data(
+        &mut self,
+        user: &UserId,
+        room: Option<&RoomId>,
+        event_type: &str,
+        content: &RawValue,
+    ) {
         self.push_at_position(
             "INSERT INTO account_data VALUES (?1, ?2, ?3, ?4, ?6, ?5)
              ON CONFLICT (user_id, room_id, type) DO UPDATE SET

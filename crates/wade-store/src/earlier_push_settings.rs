@@ -1,4 +1,4 @@
-//! The push rules and ignored users that have been replaced while a pusher had events left to judge.
+//! The push rules and ignored users that have been replaced. They still judge the events of their time.
 
 use std::ops::Range;
 
@@ -7,7 +7,7 @@ use serde_json::value::RawValue;
 
 use crate::{Batch, Result, Store, StreamPosition, value::params};
 
-/// For each user. An event from before these is pushed if the present settings want it.
+/// For each user. An event from before these is judged by the present settings.
 const MAX_KEPT: u32 = 32;
 
 pub struct EarlierPushSettings {
@@ -56,14 +56,13 @@ impl Batch {
                     MAX(CASE WHEN type = 'm.ignored_user_list' THEN content END) AS ignored
                 FROM account_data WHERE user_id = ?1 AND room_id = ''
                 AND type IN ('m.push_rules', 'm.ignored_user_list')) AS present
-             WHERE EXISTS (SELECT 1 FROM pushers WHERE user_id = ?1) ON CONFLICT DO NOTHING",
+             WHERE TRUE ON CONFLICT DO NOTHING",
             params![user],
         );
         self.push(
-            "DELETE FROM earlier_push_settings WHERE user_id = ?1 AND (
-                replaced_at <= (SELECT MIN(position) FROM pushers WHERE user_id = ?1)
-                OR replaced_at <= (SELECT replaced_at FROM earlier_push_settings WHERE user_id = ?1
-                    ORDER BY replaced_at DESC LIMIT 1 OFFSET ?2))",
+            "DELETE FROM earlier_push_settings WHERE user_id = ?1
+             AND replaced_at <= (SELECT replaced_at FROM earlier_push_settings WHERE user_id = ?1
+                ORDER BY replaced_at DESC LIMIT 1 OFFSET ?2)",
             params![user, MAX_KEPT],
         );
     }

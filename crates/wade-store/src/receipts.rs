@@ -77,8 +77,8 @@ impl Batch {
         self.push("DELETE FROM receipts WHERE user_id = ?1 AND room_id = ?2", params![user, room]);
     }
 
-    /// A receipt never moves backwards. Given `max_threads`, the user keeps those of at most that many
-    /// threads in the room, and loses the oldest.
+    /// A receipt never moves backwards. Given `max_threads`, the user keeps at most that many threads'
+    /// receipts that have no place in the room's log, and loses the oldest.
     pub fn set_receipt(&mut self, receipt: &Receipt, max_threads: Option<u32>) {
         let Receipt { room_id, user_id, is_private, thread, event_id, log_index, time } = receipt;
         let (room, user, thread) = (&**room_id, &**user_id, thread.as_deref().unwrap_or_default());
@@ -97,7 +97,7 @@ impl Batch {
                  WHERE user_id = ?1 AND room_id = ?2 AND is_private = ?3 AND thread IN (
                     SELECT thread FROM receipts
                     WHERE user_id = ?1 AND room_id = ?2 AND is_private = ?3 AND thread LIKE '$%'
-                    ORDER BY position DESC LIMIT 1 OFFSET ?4)",
+                    AND log_index IS NULL ORDER BY position DESC LIMIT 1 OFFSET ?4)",
                 params![user, room, *is_private, max_threads],
             );
         }

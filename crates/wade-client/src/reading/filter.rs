@@ -34,6 +34,13 @@ pub(crate) fn allows_event(filter: &RoomEventFilter, event: &Pdu) -> bool {
         && filter.url_filter.is_none_or(|url| (url == UrlFilter::EventsWithUrl) == has_url(event))
 }
 
+pub(crate) fn allows_every_event(filter: &RoomEventFilter) -> bool {
+    (filter.rooms.is_none() && filter.not_rooms.is_empty())
+        && (filter.senders.is_none() && filter.not_senders.is_empty())
+        && (filter.types.is_none() && filter.not_types.is_empty())
+        && filter.url_filter.is_none()
+}
+
 fn allows<T>(only: Option<&[T]>, not: &[T], matches: impl Fn(&T) -> bool) -> bool {
     only.is_none_or(|only| only.iter().any(&matches)) && !not.iter().any(matches)
 }

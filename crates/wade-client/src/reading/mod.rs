@@ -16,7 +16,7 @@ mod viewer;
 
 pub(crate) use self::{
     event::{ClientEvent, Context},
-    filter::{allows_event, allows_room, allows_sender, allows_type},
+    filter::{allows_event, allows_every_event, allows_room, allows_sender, allows_type},
     format::Format,
     listing::{JoinedMembers, Listing, stream},
     page::{Page, Scan},

@@ -30,6 +30,8 @@ pub(crate) struct Viewer {
     ignored: IgnoredUsers,
     /// The room has been purged, so the user may not even see what was said while they were in it.
     is_shut_out: bool,
+    /// Whether an erased user's messages are seen, without their content.
+    sees_erased: bool,
 }
 
 impl Viewer {
@@ -55,6 +57,7 @@ impl Viewer {
             session,
             ignored,
             is_shut_out: false,
+            sees_erased: false,
         }
     }
 
@@ -64,6 +67,11 @@ impl Viewer {
 
     pub(crate) fn ignoring_nobody(self) -> Self {
         Self { ignored: IgnoredUsers::default(), ..self }
+    }
+
+    /// For finding what others have replied to, whose sender may be ignored or erased.
+    pub(crate) fn for_parents(&self) -> Self {
+        Self { sees_erased: true, ..self.clone().ignoring_nobody() }
     }
 
     /// How far the user may read: to the present, to where they left, or not at all.
@@ -92,7 +100,8 @@ impl Viewer {
     pub(crate) fn may_see(&self, entry: &LogEntry) -> Result<bool> {
         if self.is_shut_out
             || entry.event.state_key().is_none()
-                && (self.ignored.contains(entry.event.sender()) || self.is_erased(&entry.event)?)
+                && (self.ignored.contains(entry.event.sender())
+                    || !self.sees_erased && self.is_erased(&entry.event)?)
         {
             return Ok(false);
         }

@@ -122,7 +122,7 @@ async fn children(
     room.read(move |view| {
         let viewer = Viewer::new(view, session)?;
         let parent = EventHash::of(&event_id).ok_or_else(no_such_event)?;
-        viewer.find(parent)?.ok_or_else(no_such_event)?;
+        viewer.for_parents().find(parent)?.ok_or_else(no_such_event)?;
 
         let span = span_between(view, (from, to), dir, viewer.log_end()?)?;
         let children = Children { parent, rel_type, event_type, recurse };
@@ -163,7 +163,7 @@ pub(crate) async fn threads(
         let reach = viewer.reach()?.ok_or_else(not_in_room)?.log_end;
         let span = threads_from(view, from, reach)?;
         let is_wanted = |thread: &Thread| wants_all || thread.has_participated;
-        let root_reader = viewer.clone().ignoring_nobody();
+        let root_reader = viewer.for_parents();
         let page = relations::threads(&viewer, &root_reader, &span, unasked, limit, is_wanted)?;
         // An ignored user's root is given redacted ("Querying threads in a room").
         let roots = page.items.into_iter().map(|root| {

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use ruma::{RoomId, UserId, api::client::filter::RoomEventFilter};
 use wade_account_data::IgnoredUsers;
 use wade_encryption::PartialRooms;
+use wade_graph::Membership;
 use wade_poll::{Snapshot, UserRoom};
 use wade_rooms::Result;
 use wade_store::{
@@ -24,7 +25,7 @@ use super::{
     typing,
     update::{JoinedUpdate, RoomUpdate, has_moved},
 };
-use crate::reading::{Since, Token, Unsent, allows_room, allows_type};
+use crate::reading::{Since, Token, Unsent, allows_every_event, allows_room, allows_type};
 
 /// This blocks.
 pub(super) fn answer(
@@ -124,23 +125,55 @@ impl<'a> Answer<'a> {
             let is_due = |room: &UserRoom| are_all_due || has_moved(&room.record, since);
             ids.extend(rooms.by_id.iter().filter(|(_, room)| is_due(room)).map(|(id, _)| id));
         }
+        if self.account_data.may_reveal_invites() {
+            ids.extend(rooms.by_id.iter().filter(|(_, room)| is_invite(room)).map(|(id, _)| id));
+        }
         let (only, not) = (ask.filter.room.rooms.as_deref(), &ask.filter.room.not_rooms);
         let allowed = ids.into_iter().filter(|id| allows_room(only, not, id));
         allowed.filter_map(|id| rooms.by_id.get(id)).collect()
     }
 
+    /// Those of `rooms` whose unread counts have been changed by messages that the filter may hide.
+    fn recounted(&self, rooms: &[&'a UserRoom]) -> Result<BTreeSet<&'a RoomId>> {
+        let (ask, mut ids) = (self.ask, BTreeSet::new());
+        let since = ask.position().filter(|_| !allows_every_event(&ask.filter.room.timeline));
+        let Some(since) = since else { return Ok(ids) };
+        self.sources.notifications.of(&ask.session.user_id, |recipient| {
+            for &room in rooms {
+                if let Some(view) = room.joined().map(|it| it.view())
+                    && let Some((start, end)) =
+                        view.mark(since)?.zip(view.mark(self.snapshot.now.position)?)
+                    && start.log_end < end.log_end
+                    && recipient.has_new_counts(&view, start.log_end, end)?
+                {
+                    ids.insert(&*room.record.room_id);
+                }
+            }
+            Ok(ids)
+        })
+    }
+
     fn updates(&self, sent: &mut SentMembers) -> Result<Updates<'a>> {
+        let rooms = self.rooms_to_visit();
+        let recounted = self.recounted(&rooms)?;
         let visit = |room: &'a UserRoom| -> Result<_> {
             let id = &*room.record.room_id;
             let (now, mut sent) = (self.snapshot.now, sent.in_room(id));
             let Some(ask) = self.ask.about(room, now)? else { return Ok(None) };
-            let ask = held_back::resume(ask, room)?;
+            let mut ask = held_back::resume(ask, room)?;
+            if is_invite(room) && self.account_data.may_reveal_invites() {
+                ask.to_mut().full_state = true;
+            }
             let is_behind = ask.is_lost() || ask.position() != self.ask.position();
-            let extras = |is_new| self.extras(id, is_new || is_behind);
+            let extras = |is_new| {
+                let mut extras = self.extras(id, is_new || is_behind)?;
+                extras.has_new_counts |= recounted.contains(id);
+                Ok(extras)
+            };
             let update = RoomUpdate::of(room, &ask, now, &self.ignored, &mut sent, extras)?;
             Ok(update.map(|update| (id, update, sent)))
         };
-        let visited = self.store.map_in_parallel(self.rooms_to_visit(), visit)?;
+        let visited = self.store.map_in_parallel(rooms, visit)?;
         let keep_sent = |(id, update, in_room)| {
             sent.set(id, in_room);
             (id, update)
@@ -231,6 +264,10 @@ impl<'a> Answer<'a> {
         }
         Ok(sections)
     }
+}
+
+fn is_invite(room: &UserRoom) -> bool {
+    room.record.membership == Membership::Invite
 }
 
 fn filtered_in(

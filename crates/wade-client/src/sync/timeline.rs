@@ -10,7 +10,7 @@ use super::{
     Style,
     room::{Start, Window},
 };
-use crate::reading::{Page, Scan};
+use crate::reading::{Page, Scan, allows_event};
 
 const DEFAULT_LIMIT: usize = 10;
 const MAX_LIMIT: usize = 10_000;
@@ -147,7 +147,8 @@ impl Timeline {
     /// rest, or no message would reach it while a contested fork arrives (journal/one-writer-and-sync.md).
     ///
     /// Nor can it be shown an event whose successor its filter or history visibility hides. That is no
-    /// loser, so the timeline begins after it, and scrolling back finds it.
+    /// loser, so scrolling back begins after it. So does the timeline, unless the filter is the cause: a bot
+    /// that hides its own events never scrolls, and must not miss what others said before.
     fn leave_out_losers(&mut self, window: &Window) -> Result<()> {
         let (mut won_later, mut after_losers) = (HashSet::new(), None);
         for entry in std::mem::take(&mut self.entries).into_iter().rev() {
@@ -158,12 +159,12 @@ impl Timeline {
                     self.limited = true;
                     after_losers.get_or_insert(entry.log_index.next());
                     let won_at = winner.map(|it| window.viewer.view.live_entry(it.event));
-                    if won_at
-                        .transpose()?
-                        .flatten()
-                        .is_some_and(|it| it.log_index > entry.log_index)
-                    {
-                        break;
+                    let successor = won_at.transpose()?.flatten();
+                    if let Some(successor) = successor.filter(|it| it.log_index > entry.log_index) {
+                        self.start = self.start.max(entry.log_index.next());
+                        if allows_event(&window.ask.filter.room.timeline, &successor.event) {
+                            break;
+                        }
                     }
                     continue;
                 }
@@ -172,7 +173,7 @@ impl Timeline {
             self.entries.push(entry);
             after_losers = None;
         }
-        self.start = after_losers.unwrap_or(self.start);
+        self.start = after_losers.map_or(self.start, |it| it.max(self.start));
         self.entries.reverse();
         Ok(())
     }

@@ -1,5 +1,4 @@
-//! The threads for which our users may have receipts. None is ever evicted, so each must rest on an
-//! event of the room.
+//! The threads whose receipts are kept however many they are. So each must rest on an event of the room.
 
 use ruma::{EventId, OwnedEventId};
 use serde::Deserialize;

@@ -17,7 +17,7 @@ pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
                UNION ALL SELECT user_id, room_id, account_data_type, content FROM room_account_data
                ORDER BY 1, 2, 3";
     steps.copy("items of account data", sql, |(user, room, kind, Json(content)): Row, batch| {
-        batch.set_account_data(&user, room.as_deref(), &kind, &content);
+        batch.import_account_data(&user, room.as_deref(), &kind, &content);
         Ok(())
     })?;
 
@@ -29,7 +29,7 @@ pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
         let tags: Vec<(String, Json<Value>)> =
             steps.source.all(tags, &[(&*user).into(), (&*room).into()])?;
         let tags = BTreeMap::from_iter(tags.into_iter().map(|(tag, Json(content))| (tag, content)));
-        batch.set_account_data(
+        batch.import_account_data(
             &user,
             Some(&room),
             "m.tag",

@@ -40,7 +40,7 @@ pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
             kind_and_id(name).map(|(kind, id)| content.global.set_enabled(kind, id, *is_enabled));
         }
         let event_type = PushRulesContent::TYPE.to_string();
-        batch.set_account_data(&user, None, &event_type, &to_raw_value(&content)?);
+        batch.import_account_data(&user, None, &event_type, &to_raw_value(&content)?);
         Ok(())
     })
 }

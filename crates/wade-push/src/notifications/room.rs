@@ -21,6 +21,10 @@ pub(super) struct RoomProgress {
     pub stay: Stay,
     /// The newest late message that has notified them.
     pub last_late: LogIndex,
+    /// The newest message that has changed what is unread.
+    pub last_counted: Option<LogIndex>,
+    /// Where the log stood when the present preferences were set.
+    preferences_from: LogIndex,
     /// The end of the rows that were passed over, if their mentions had not all been filed by then.
     unfiled_until: Option<LogIndex>,
     revision: u64,
@@ -63,17 +67,17 @@ impl RoomProgress {
         }
 
         let stay = Stay::read(view, member, mark)?;
-        let (unread, evaluated_until, last_late, unfiled_until) =
-            match known.filter(|it| it.stay.joined_at == stay.joined_at) {
-                Some(it) => (it.unread, it.evaluated_until, it.last_late, it.unfiled_until),
-                None => (Unread::default(), stay.joined_at, LogIndex::MIN, None),
-            };
+        if let Some(known) = known.filter(|it| it.stay.joined_at == stay.joined_at) {
+            return Ok(Self { stay, revision, position, state: mark.state, member, ..known });
+        }
         Ok(Self {
-            unread,
-            evaluated_until,
+            unread: Unread::default(),
+            evaluated_until: stay.joined_at,
             stay,
-            last_late,
-            unfiled_until,
+            last_late: LogIndex::MIN,
+            last_counted: None,
+            preferences_from: row_at(view, preferences.set_at)?,
+            unfiled_until: None,
             revision,
             position,
             state: mark.state,
@@ -124,14 +128,18 @@ impl RoomProgress {
         }
         if start < mark.log_end {
             let rows = self.rows(preferences, view, passed_over)?;
-            let evaluator = Evaluator::new(preferences, view, &self.stay);
+            let earlier = self.earlier(preferences, view, &rows, mark)?;
+            let evaluator = Evaluator::new(preferences, &earlier, view, &self.stay);
             timelines.visit(view, rows, mark, |event| {
                 event.redacts.into_iter().for_each(|target| self.unread.remove(target));
                 // Whoever speaks has read what came before ("Receiving notifications").
                 if event.parsed.sender == preferences.user_id && event.is_speech {
-                    self.unread.read_thread(&event.thread, event.log_index);
-                } else if let Some(rule) = evaluator.notifying(event)? {
-                    self.unread.add(&event.thread, event.log_index, rule.highlights);
+                    if self.unread.read_thread(&event.thread, event.log_index) {
+                        self.last_counted = Some(event.log_index);
+                    }
+                } else if let Some(highlights) = evaluator.counting(event)? {
+                    self.unread.add(&event.thread, event.log_index, highlights);
+                    self.last_counted = Some(event.log_index);
                     if event.is_late {
                         self.last_late = event.log_index;
                     }
@@ -141,6 +149,31 @@ impl RoomProgress {
         }
         self.evaluated_until = self.evaluated_until.max(mark.log_end);
         Ok(())
+    }
+
+    /// The replaced rules under which some of `rows` came. They are rarely needed twice, and are not kept.
+    fn earlier(
+        &self,
+        present: &Preferences,
+        view: &View,
+        rows: &Rows,
+        mark: Mark,
+    ) -> Result<Vec<Earlier>> {
+        let (first, mut found) =
+            (rows.earlier.first().map_or(rows.start, |it| it.start), Vec::new());
+        if first >= self.preferences_from || present.set_at == StreamPosition::default() {
+            return Ok(found);
+        }
+        for then in
+            view.store().earlier_push_settings(&present.user_id, StreamPosition::default())?
+        {
+            let (start, end) = (row_at(view, then.during.start)?, row_at(view, then.during.end)?);
+            if start.max(first) < end.min(mark.log_end) {
+                let (rules, ignored) = (then.rules.as_deref(), present.ignored.clone());
+                found.push((start..end, Preferences::new(&present.user_id, rules, ignored)));
+            }
+        }
+        Ok(found)
     }
 
     /// The rows after those that are `passed_over`, and any of those that may have a mention or a keyword.
@@ -173,11 +206,12 @@ impl RoomProgress {
         rows: Rows,
         mark: Mark,
     ) -> Result<Vec<Notification>> {
-        let evaluator = Evaluator::new(preferences, view, &self.stay);
+        let earlier = self.earlier(preferences, view, &rows, mark)?;
+        let evaluator = Evaluator::new(preferences, &earlier, view, &self.stay);
         let mut found: Vec<Notification> = Vec::new();
         timelines.visit(view, rows, mark, |event| {
             event.redacts.into_iter().for_each(|target| found.retain(|it| it.log_index != target));
-            found.extend(evaluator.notifying(event)?.map(|rule| Notification {
+            found.extend(evaluator.listing(event)?.map(|rule| Notification {
                 log_index: event.log_index,
                 time: event.time,
                 actions: rule.actions.clone(),
@@ -207,17 +241,51 @@ impl RoomProgress {
     }
 }
 
+/// Replaced preferences, with the rows that came under them.
+type Earlier = (Range<LogIndex>, Preferences);
+
+fn row_at(view: &View, position: StreamPosition) -> Result<LogIndex> {
+    if position == StreamPosition::default() {
+        return Ok(LogIndex::MIN);
+    }
+    Ok(view.mark(position)?.map_or(LogIndex::MIN, |mark| mark.log_end))
+}
+
 /// One user's rules in one room.
 struct Evaluator<'e> {
     preferences: &'e Preferences,
     view: &'e View,
     rules: RoomRules<'e>,
     stay: &'e Stay,
+    earlier: Vec<(&'e Range<LogIndex>, Self)>,
 }
 
 impl<'e> Evaluator<'e> {
-    fn new(preferences: &'e Preferences, view: &'e View, stay: &'e Stay) -> Self {
-        Self { preferences, view, rules: preferences.rules.in_room(view.id()), stay }
+    fn new(
+        preferences: &'e Preferences,
+        earlier: &'e [Earlier],
+        view: &'e View,
+        stay: &'e Stay,
+    ) -> Self {
+        let earlier = earlier.iter().map(|(rows, then)| (rows, Self::new(then, &[], view, stay)));
+        let rules = preferences.rules.in_room(view.id());
+        Self { preferences, view, rules, stay, earlier: earlier.collect() }
+    }
+
+    fn at_arrival_of(&self, event: &TimelineEvent) -> Option<&Self> {
+        self.earlier.iter().find(|(rows, _)| rows.contains(&event.log_index)).map(|(_, it)| it)
+    }
+
+    /// Whether the event highlights, if it counts at all. A new rule can silence it, but cannot make it notify.
+    fn counting(&self, event: &TimelineEvent) -> Result<Option<bool>> {
+        let Some(now) = self.notifying(event)? else { return Ok(None) };
+        let then = self.at_arrival_of(event).map_or(Ok(Some(now)), |it| it.notifying(event))?;
+        Ok(then.map(|then| then.highlights && now.highlights))
+    }
+
+    /// The rule by which the event notified when it came.
+    fn listing(&self, event: &TimelineEvent) -> Result<Option<&'e Rule>> {
+        self.at_arrival_of(event).unwrap_or(self).notifying(event)
     }
 
     fn notifying(&self, event: &TimelineEvent) -> Result<Option<&'e Rule>> {

@@ -34,6 +34,13 @@ impl Store {
         rows.map(|row| Row::read(row).map(|(parent,)| parent)).collect()
     }
 
+    /// The thread in which the event at `row` was a reply when it was indexed.
+    pub fn root_of_reply(&self, room: RoomNumber, row: LogIndex) -> Result<Option<EventHash>> {
+        let sql = "SELECT parent FROM relations
+                   WHERE room = ?1 AND log_index = ?2 AND rel_type = 'm.thread'";
+        self.value(sql, params![room, row])
+    }
+
     /// The replies to `root` in `range`, the last row first.
     pub fn replies(
         &self,

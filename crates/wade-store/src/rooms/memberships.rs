@@ -195,16 +195,20 @@ impl Batch {
                 params![user, room],
             );
         }
+        // A room stays forgotten through a ban or an unban.
+        let stays_out = is_out(membership) && departure.is_none();
         self.push_at_position(
-            "INSERT INTO memberships VALUES (?1, ?2, ?3, ?4, NULL, ?5, ?6, NULL, NULL, NULL)
+            "INSERT INTO memberships VALUES (?1, ?2, ?3, ?4, NULL, ?5, ?7, NULL, NULL, NULL)
              ON CONFLICT (user_id, room_id) DO UPDATE SET
                 membership = excluded.membership, event_id = excluded.event_id, outside = NULL,
                 departure = COALESCE(excluded.departure, memberships.departure),
                 position = CASE WHEN memberships.event_id = excluded.event_id
-                    THEN memberships.position ELSE excluded.position END
+                    THEN memberships.position ELSE excluded.position END,
+                forgotten = CASE WHEN memberships.event_id = excluded.event_id THEN memberships.forgotten
+                    WHEN memberships.forgotten = memberships.position AND ?6 = 1 THEN excluded.position END
              WHERE NOT EXISTS (SELECT 1 FROM purged_rooms JOIN rooms USING (room)
                                WHERE purged_rooms.room_id = ?2)",
-            params![user, room, Packed(membership), event, departure.map(Packed)],
+            params![user, room, Packed(membership), event, departure.map(Packed), stays_out],
         );
         self.touch(user, Kind::Memberships);
     }
@@ -220,7 +224,8 @@ impl Batch {
     ) {
         self.push(
             "UPDATE memberships
-             SET membership = early.membership, event_id = early.event_id, outside = early.outside
+             SET membership = early.membership, event_id = early.event_id, outside = early.outside,
+                forgotten = NULL
              FROM early_invites AS early
              WHERE memberships.user_id = ?1 AND memberships.room_id = ?2
                 AND memberships.event_id = ?3 AND early.user_id = ?1 AND early.room_id = ?2
@@ -275,15 +280,25 @@ impl Batch {
             );
         }
         self.push_at_position(
-            "INSERT INTO memberships VALUES (?1, ?2, ?3, ?4, ?5, NULL, ?7, NULL, NULL, NULL)
+            "INSERT INTO memberships VALUES (?1, ?2, ?3, ?4, ?5, NULL, ?8, NULL, NULL, NULL)
              ON CONFLICT (user_id, room_id) DO UPDATE SET
                 membership = excluded.membership, event_id = excluded.event_id,
-                outside = excluded.outside, position = excluded.position
+                outside = excluded.outside, position = excluded.position,
+                forgotten = CASE WHEN memberships.forgotten = memberships.position AND ?7 = 1
+                    THEN excluded.position END
              WHERE memberships.membership <> ?6
                 AND memberships.event_id IS DISTINCT FROM excluded.event_id",
-            params![user, room, Packed(membership), event, outside, Packed(Membership::Join)],
+            params![
+                user,
+                room,
+                Packed(membership),
+                event,
+                outside,
+                Packed(Membership::Join),
+                is_out(membership)
+            ],
         );
-        if matches!(membership, Membership::Leave | Membership::Ban) {
+        if is_out(membership) {
             self.push(
                 "UPDATE memberships SET outside_exit = event_id, outside_exit_position = position
                  WHERE user_id = ?1 AND room_id = ?2 AND event_id = ?3",
@@ -292,4 +307,8 @@ impl Batch {
         }
         self.touch(user, Kind::Memberships);
     }
+}
+
+fn is_out(membership: Membership) -> bool {
+    matches!(membership, Membership::Leave | Membership::Ban)
 }

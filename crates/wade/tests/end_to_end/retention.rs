@@ -378,3 +378,27 @@ async fn uploads_keep_to_the_part_of_the_budget_that_is_set_aside_for_them() {
     let answers = futures_util::future::join_all(racing).await;
     assert_eq!(answers.iter().filter(|it| it.status == 200).count(), 2);
 }
+
+#[tokio::test]
+async fn an_erased_reply_in_a_thread_marks_only_that_thread_as_read() {
+    let mut server = Server::new(&World::new());
+    server.set("retention.redacted_for", "1s").start().await;
+    let ((ada, room), bob) = (public_room(&server).await, server.user("bob").await);
+    bob.join(&room, server.name()).await;
+    let mention = json!({ "body": "Look", "m.mentions": { "user_ids": [bob.id] } });
+    let root = ada.send(&room, "m.room.message", mention).await;
+    let related = |kind: &str, to: &str, text: &str| json!({ "body": text, "m.relates_to": { "rel_type": kind, "event_id": to, "key": "+" } });
+    let asked = ada.send(&room, "m.room.message", related("m.thread", &root, "Well?")).await;
+    let reply = bob.send(&room, "m.room.message", related("m.thread", &root, "zq-oops")).await;
+    let reaction = bob.send(&room, "m.reaction", related("m.annotation", &asked, "zq-oops")).await;
+    // This waits for the index.
+    bob.get(&format!("/_matrix/client/v1/rooms/{room}/threads")).await.ok();
+    for (n, event) in [reply, reaction].iter().enumerate() {
+        bob.put(&format!("/rooms/{room}/redact/{}/{n}", escape(event)), json!({})).await.ok();
+    }
+    forgets(&server, "zq-oops").await;
+
+    server.crash_and_restart().await;
+
+    assert_eq!(crate::push::unread(&bob, &room).await, [1, 1]);
+}

@@ -416,9 +416,8 @@ known_issues! { catching_up:
         => "the bridge lacks three good messages",
 }
 
-known_issues! { filters:
-    a_filtered_bot_gets_the_messages_before_a_change_that_it_undid
-        => "the timeline lacks the command",
+fixed! { filters:
+    a_filtered_bot_gets_the_messages_before_a_change_that_it_undid,
 }
 
 fixed! { bridges:

@@ -48,7 +48,9 @@ const BUMPING_TYPES: [&str; 7] = [
     "m.beacon_info",
 ];
 /// How many rows of the log are searched for one.
-const MAX_BUMP_SEARCH: u64 = 100;
+const MAX_BUMP_SEARCH: u64 = 10_000;
+/// One that is dated before some of this many events that came earlier goes by their date.
+const DATES_COMPARED: usize = 20;
 
 #[derive(Default, Serialize)]
 pub(super) struct RoomResult {
@@ -377,8 +379,8 @@ fn live_events(
     Ok(view.log(start..end.log_end, Direction::Backward, Display::Live, limit)?.len())
 }
 
-/// `None` if the room has not moved. One that is new to the client goes by its last event of any
-/// type, if need be. A sender's clock cannot put a room above those that are still to come.
+/// `None` if the room has not moved. One that is new to the client goes by the oldest event that was
+/// searched, if need be. A sender's clock can neither sink a room, nor put it above those that are still to come.
 fn bump_stamp(
     JoinedUpdate { view, end, is_new, .. }: &JoinedUpdate,
     ask: &Ask,
@@ -388,18 +390,22 @@ fn bump_stamp(
     let oldest = LogIndex(end.log_end.0.saturating_sub(MAX_BUMP_SEARCH));
     let range = shown.flatten().map_or(oldest, |mark| mark.log_end.max(oldest))..end.log_end;
     let viewer = Viewer::joined(view, ask.session.clone(), context.ignored.clone());
-    let newest = |filter: &RoomEventFilter| -> Result<_> {
-        let scan =
-            Scan { direction: Direction::Backward, display: Display::Live, filter, limit: 1 };
-        Ok(viewer.page(range.clone(), scan)?.entries.pop().map(|it| it.event.origin_server_ts()))
-    };
-    let mut bumping = RoomEventFilter::default();
-    bumping.types = Some(BUMPING_TYPES.map(String::from).into());
-    let time = match newest(&bumping)? {
-        None if *is_new => newest(&RoomEventFilter::default())?,
-        time => time,
-    };
-    Ok(time.map(|time| time.min(MilliSecondsSinceUnixEpoch::now())))
+    let mut filter = RoomEventFilter::default();
+    filter.types = Some(BUMPING_TYPES.map(String::from).into());
+    let (direction, display) = (Direction::Backward, Display::Live);
+    let (mut newest, mut rest) = (None, Some(range.clone()));
+    while let Some(rows) = rest.filter(|_| newest.is_none()) {
+        let mut page = viewer.page(rows, Scan { direction, display, filter: &filter, limit: 1 })?;
+        (newest, rest) = (page.entries.pop(), page.rest);
+    }
+    if newest.is_none() && *is_new {
+        newest = view.log(range, Direction::Forward, display, 1)?.pop();
+    }
+    let Some(newest) = newest else { return Ok(None) };
+    let now = MilliSecondsSinceUnixEpoch::now();
+    let earlier = view.log(oldest..newest.log_index, direction, display, DATES_COMPARED)?;
+    let dates = earlier.iter().map(|it| it.event.origin_server_ts()).filter(|&date| date <= now);
+    Ok(dates.chain([newest.event.origin_server_ts().min(now)]).max())
 }
 
 fn naming(view: &View, state: RoomState, summary: Option<&Summary>) -> Result<Naming> {

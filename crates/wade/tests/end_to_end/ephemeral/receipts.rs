@@ -390,3 +390,23 @@ async fn a_receipt_is_refused_for_a_thread_that_no_event_of_the_room_begins_or_c
     let reply = ada.send(&room, "m.room.message", json!({ "m.relates_to": relation })).await;
     ada.reads(&room, "m.read", &reply, json!({ "thread_id": root })).await.ok();
 }
+
+#[tokio::test]
+async fn another_servers_user_keeps_a_receipt_in_each_thread_of_the_room() {
+    let Scene { world, hub, room, ada, _other, .. } = Scene::new().await;
+    let peer = Puppet::new(&world).await;
+    peer.join(&room, hub.name()).await;
+    for number in 0..25 {
+        let root = ada.say(&room, "A topic").await;
+        for thread in [root.clone(), format!("$invented{number}")] {
+            let receipt =
+                json!({ "event_ids": [thread], "data": { "ts": 1, "thread_id": thread } });
+            let content = json!({ &room: { "m.read": { peer.user(): receipt } } });
+            send_edu(&peer, &hub, "m.receipt", content).await;
+        }
+    }
+    let shown = ada.sync(None).await["rooms"]["join"][&room]["ephemeral"].to_string();
+    let [all, invented] =
+        ["thread_id", r#"thread_id":"$invented"#].map(|it| shown.matches(it).count());
+    assert!(all - invented == 25 && invented <= 20, "{shown}");
+}

@@ -283,3 +283,28 @@ async fn a_thread_that_an_ignored_user_began_is_listed_without_their_words() {
     assert_eq!(listed[0]["unsigned"]["m.relations"]["m.thread"]["count"], 1);
     assert!(!listed.to_string().contains(" words"), "{listed}");
 }
+
+#[tokio::test]
+async fn replies_are_found_though_their_root_is_an_ignored_or_erased_users() {
+    let server = World::new().wade().await;
+    let ((ada, room), eve) = (&public_room(&server).await, server.user("eve").await);
+    eve.join(room, server.name()).await;
+    let root = eve.say(room, "zqsecret").await;
+    edit(&eve, room, &root, "zqsecret too").await;
+    let answer = reply(ada, room, &root, "Indeed").await;
+    let ignored = json!({ "ignored_users": { &eve.id: {} } });
+    ada.put(&format!("/user/{}/account_data/m.ignored_user_list", ada.id), ignored).await.ok();
+    let operator = server.client().with_token(&server.operator_token());
+    let erase = format!("/_synapse/admin/v1/deactivate/{}", eve.id);
+    operator.post(&erase, json!({ "erase": true })).await.ok();
+    let bob = server.user("bob").await;
+    bob.join(room, server.name()).await;
+
+    for user in [ada, &bob] {
+        for (path, id) in [("threads".to_owned(), &root), (format!("relations/{root}"), &answer)] {
+            let page = user.get(&format!("/_matrix/client/v1/rooms/{room}/{path}")).await.ok();
+            assert_eq!(texts(&page["chunk"], "/event_id"), [&**id]);
+            assert!(!page.to_string().contains("zqsecret"), "{page}");
+        }
+    }
+}

@@ -140,3 +140,12 @@ async fn an_index_that_is_far_behind_shortens_no_search_and_no_list_of_threads()
     cluster.sql(url, "ALTER TABLE log_blocks DROP CONSTRAINT stuck").unwrap();
     assert_eq!(texts(&ada.get(&v1(room, "threads")).await.ok()["chunk"], "/event_id"), [root]);
 }
+
+#[tokio::test]
+async fn a_japanese_word_is_found_only_where_its_letters_stand_together() {
+    let server = World::new().wade().await;
+    let (ada, room) = &public_room(&server).await;
+    ada.say(room, "すいかが好き").await;
+    ada.say(room, "いいですか").await;
+    assert_eq!(bodies(ada, "すいか").await, ["すいかが好き"]);
+}

@@ -2,7 +2,7 @@ use futures_util::{StreamExt, stream};
 use serde_json::json;
 
 use super::{Scene, counts, unread};
-use crate::harness::{World, escape, eventually, texts};
+use crate::harness::{User, World, escape, eventually, texts};
 
 #[tokio::test]
 async fn counts_follow_receipts_redactions_and_the_users_own_messages() {
@@ -293,7 +293,6 @@ async fn a_calls_encrypted_signalling_marks_no_mention_as_read() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a filtered message brings no new counts")]
 async fn a_message_that_a_filter_hides_still_raises_the_counts() {
     let scene @ Scene { room, bob, .. } = &Scene::new().await;
     let since = bob.token_now().await;
@@ -304,5 +303,27 @@ async fn a_message_that_a_filter_hides_still_raises_the_counts() {
     let sync = bob.get(&format!("/sync?since={since}&filter={filter}")).await.ok();
 
     let told = &sync["rooms"]["join"][room]["unread_notifications"];
-    assert_eq!(told["highlight_count"], 1, "known issue: a filtered message brings no new counts");
+    assert_eq!(told["highlight_count"], 1, "a filtered message brings no new counts");
+}
+
+#[tokio::test]
+async fn what_came_while_a_room_was_muted_does_not_notify_once_it_is_unmuted() {
+    let mut scene = Scene::new().await;
+    let (rule, mention) = (format!("/pushrules/global/room/{}", scene.room), scene.mention().await);
+    let Scene { room, ada, bob, .. } = &scene;
+    let before = ada.say(room, "Before").await;
+    bob.put(&rule, json!({ "actions": [] })).await.ok();
+    ada.say(room, "Meanwhile").await;
+    let listed = async |user: &User| {
+        texts(&user.get("/notifications").await.ok()["notifications"], "/event/event_id")
+    };
+    assert_eq!(listed(bob).await, [&*before, &*mention]);
+    bob.delete(&rule).await.ok();
+    let after = ada.say(room, "After").await;
+
+    for _ in 0..2 {
+        assert_eq!(unread(&scene.bob, &scene.room).await, [3, 1]);
+        assert_eq!(listed(&scene.bob).await, [&*after, &*before, &*mention]);
+        scene.server.crash_and_restart().await;
+    }
 }

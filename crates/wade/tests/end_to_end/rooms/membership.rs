@@ -223,3 +223,22 @@ async fn a_name_that_is_changed_during_a_join_reaches_the_room() {
     let member = ada.content(&room, &format!("m.room.member/{}", ada.id)).await.ok();
     assert_eq!(member["displayname"], "Ada L.");
 }
+
+#[tokio::test]
+async fn a_room_stays_forgotten_through_a_ban_and_an_unban_but_not_an_invite() {
+    let server = World::new().wade().await;
+    let (ada, bob) = (server.user("ada").await, server.user("bob").await);
+    let room = ada.create_public_room().await;
+    bob.join(&room, server.name()).await;
+    bob.leave(&room).await;
+    bob.post(&format!("/rooms/{room}/forget"), json!({})).await.ok();
+
+    for deed in ["ban", "unban"] {
+        ada.act(&room, deed, &bob).await.ok();
+        bob.get(&format!("/rooms/{room}/messages?dir=b")).await.refused(403, "M_FORBIDDEN");
+        assert!(bob.sync(None).await["rooms"]["leave"][&room].is_null());
+    }
+
+    ada.act(&room, "invite", &bob).await.ok();
+    bob.get(&format!("/rooms/{room}/messages?dir=b")).await.ok();
+}

@@ -72,3 +72,25 @@ async fn what_cannot_or_may_not_be_stored_is_refused() {
     put("large0", json!({})).await.ok();
     put("more", large).await.ok();
 }
+
+#[tokio::test]
+async fn an_invite_that_a_setting_hid_comes_once_that_is_undone() {
+    let server = World::new().wade().await;
+    let (ada, bob) = (server.user("ada").await, server.user("bob").await);
+    for (kind, hiding) in [
+        ("m.invite_permission_config", json!({ "default_action": "block" })),
+        ("m.ignored_user_list", json!({ "ignored_users": { &ada.id: {} } })),
+    ] {
+        let (path, since) =
+            (format!("/user/{}/account_data/{kind}", bob.id), bob.token_now().await);
+        let room = ada.create_room(json!({ "invite": [bob.id] })).await;
+        bob.put(&path, hiding).await.ok();
+        let hidden = bob.sync(Some(&since)).await;
+        assert!(hidden["rooms"]["invite"][&room].is_null());
+
+        bob.put(&path, json!({})).await.ok();
+
+        let next = bob.sync(hidden["next_batch"].as_str()).await;
+        assert!(next["rooms"]["invite"][&room].is_object(), "{kind}");
+    }
+}

@@ -239,6 +239,10 @@ async fn what_a_banned_user_slipped_into_a_partial_state_is_withdrawn() {
 
     let dan = newcomer.user("dan").await;
     dan.join(&room, hub.name()).await;
+    let notify = json!({ "actions": ["notify"], "conditions": [
+        { "kind": "event_match", "key": "content.topic", "pattern": "Spam" },
+    ] });
+    bob.put("/pushrules/global/override/spam", notify).await.ok();
     let parent = bob.say(&room, "Hello").await;
     let name = rogue.set(&newcomer, "m.room.name", json!({ "name": "Spam" }), &parent).await;
     let topic = rogue.set(&newcomer, "m.room.topic", json!({ "topic": "Spam" }), &name).await;
@@ -249,10 +253,6 @@ async fn what_a_banned_user_slipped_into_a_partial_state_is_withdrawn() {
         assert!([&name, &topic, &rogue.join].into_iter().all(believes));
     }
 
-    let notify = json!({ "actions": ["notify"], "conditions": [
-        { "kind": "event_match", "key": "content.topic", "pattern": "Spam" },
-    ] });
-    bob.put("/pushrules/global/override/spam", notify).await.ok();
     assert_eq!(unread(&bob, &room).await, [1, 0]);
 
     let mut slider = Slider::new(&bob, 1);

@@ -5,8 +5,8 @@ use wade_http::SLIDING_SYNC_PATH;
 
 use super::{follower::PARTIAL, partial::Scene};
 use crate::{
-    harness::{Answer, User, World, in_time, texts},
-    joining::has_membership,
+    harness::{Answer, Puppet, User, World, in_time, texts},
+    joining::{Pen, has_membership, pdu, push},
 };
 
 /// One connection, which repeats `body` with each request.
@@ -462,4 +462,26 @@ async fn an_invite_comes_with_its_account_data_and_so_does_the_join() {
     assert_eq!(next().await, Value::Null);
     bob.join(&room, server.name()).await;
     assert_eq!(next().await[0]["type"], "m.tag");
+}
+
+#[tokio::test]
+async fn a_room_is_neither_raised_by_reactions_nor_sunk_by_a_backdated_message() {
+    let world = World::new();
+    let (server, peer) = tokio::join!(world.wade(), Puppet::new(&world));
+    let ada = server.user("ada").await;
+    let room = ada.create_public_room().await;
+    let pen = Pen::of(&peer, &server, &ada, &room).await;
+    let late = pen.message("Written first", &ada.say(&room, "Welcome").await);
+    let said = ada.say(&room, "Hello").await;
+    let date = ada.event(&room, &said).await.ok()["origin_server_ts"].as_u64();
+    for _ in 0..110 {
+        ada.send(&room, "m.reaction", json!({})).await;
+    }
+    let mut slider = Slider::new(&ada, 1);
+    assert_eq!(slider.now().await["rooms"][&room]["bump_stamp"].as_u64(), date);
+
+    push(&peer, &server, &[pdu(&late)]).await.ok();
+
+    let entry = slider.until(&room, |it| it["bump_stamp"].is_u64()).await;
+    assert!(entry["bump_stamp"].as_u64() >= date);
 }

@@ -1,5 +1,5 @@
-"""A bot filters out its own events. Bob gives it a command, Cat joins, and the bot kicks Cat. Its next sync lacks the command.
-Cause: `Timeline::leave_out_losers` drops all that precedes a state event whose successor is hidden. The control has no kick.
+"""A bot filters out its own events. Bob gives it a command, Cat joins, and the bot kicks Cat. Its next sync must have the command.
+The control has no kick.
 """
 from _chat import CONTROL, one_server, room_of, sync
 from case import expect, run
