@@ -10,5 +10,3 @@
 The signature is checked against the original text, with the key that the library chooses.
 
 **The tests.** `a_claim_of_an_odd_type_in_the_user_info_keeps_nobody_out`, `a_claim_of_an_odd_type_in_the_id_token_keeps_nobody_out`, `an_id_token_with_a_claim_of_an_odd_type_is_checked_like_any_other`.
-
-A required claim of `true` or `false` is also met by that word as a string: `a_required_boolean_claim_may_be_written_as_a_string`.

@@ -29,10 +29,6 @@ impl Claims {
     pub(crate) fn satisfy(&self, provider: &ProviderSettings) -> bool {
         provider.required_claims.iter().all(|(name, required)| match self.0.get(name) {
             Some(Value::Array(values)) => values.contains(required),
-            // Some providers, such as Apple and Cognito, write `email_verified` as a string.
-            Some(Value::String(text)) if required.is_boolean() => {
-                text.parse().ok() == required.as_bool()
-            }
             value => value == Some(required),
         })
     }

@@ -131,11 +131,3 @@ async fn a_claim_of_an_odd_type_in_the_id_token_keeps_nobody_out() {
     let page = setup.sign_on(CLIENT, json!({ "locale": { "language": "en" } })).await;
     setup.redeem(&page.location()).await.ok();
 }
-
-#[tokio::test]
-async fn a_required_boolean_claim_may_be_written_as_a_string() {
-    let setup = Setup::start(json!({ "required_claims": { "email_verified": true } })).await;
-    setup.sign_on(CLIENT, json!({ "email_verified": "true" })).await.location();
-    let unverified = json!({ "email_verified": "false" });
-    setup.sign_on(CLIENT, unverified).await.refused(403, "not among those");
-}
