@@ -6,7 +6,6 @@ A model wrote these expected failures. Models had found the bugs, most of them w
 |---|---|
 | An invite cannot be delayed. | `a_delayed_invite_is_imported` |
 | An encrypted event that is not sticky passes for a message. | `a_calls_encrypted_signalling_marks_no_mention_as_read` |
-| Not traced. | `a_message_that_a_filter_hides_still_raises_the_counts` |
 | `WIDEST_CUT` | `the_pages_of_an_excerpt_have_every_branch_however_wide_it_is` |
 | `MAX_APPLIED` | `a_message_is_shown_however_many_member_events_of_its_sender_our_state_lacks` |
 | At the greatest depth only a clock says what is older than our join. | `a_postdated_ancestor_of_our_join_is_no_news_though_its_parent_never_comes` |
