@@ -166,12 +166,7 @@ fn branches_missing_from_an_excerpt(width: usize) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a wide excerpt loses branches")]
 fn the_pages_of_an_excerpt_have_every_branch_however_wide_it_is() {
     assert_eq!(branches_missing_from_an_excerpt(20), 0);
-    assert_eq!(
-        branches_missing_from_an_excerpt(520),
-        0,
-        "known issue: a wide excerpt loses branches"
-    );
+    assert_eq!(branches_missing_from_an_excerpt(520), 0);
 }

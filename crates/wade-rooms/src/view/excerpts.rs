@@ -1,7 +1,6 @@
 //! Reading [excerpts](crate::Room::add_excerpt), which have no rows, and so are paged by the graph.
 
 use std::{
-    cmp::Reverse,
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
@@ -20,8 +19,10 @@ use crate::{
 
 /// An event that is about this many rows from the oldest is reached by ordinary backfill.
 const NEAR: u64 = 1000;
-/// Branches that nobody serves would otherwise pile up. The shallowest are forgotten.
-const WIDEST_CUT: usize = 500;
+/// A page ends early once it lacks so many events, or branches that nobody serves would pile up in its cut.
+const MOST_LACKING: usize = 500;
+/// How many events before a cut are searched for unmerged branches.
+const SEARCHED_BESIDE: usize = 500;
 
 /// A place in a room's graph. These events and their ancestors are before it, and all others after.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -146,12 +147,13 @@ impl View {
         let (mut walk, mut events) = (Walk::new(self, links), Vec::new());
         walk.reach(&cut.0)?;
         while events.len() < limit
+            && (events.is_empty() || walk.lacking.len() < MOST_LACKING)
             && let Some(event) = walk.step()?
         {
             events.push(event);
         }
-        let held = walk.next.values().rev().map(|event| event.id().to_owned());
-        let end = Cut(held.chain(walk.lacking.iter().rev().cloned()).take(WIDEST_CUT).collect());
+        let held = walk.next.values().map(|event| event.id().to_owned());
+        let end = Cut(held.chain(walk.lacking.iter().cloned()).collect());
         Ok(Excerpt { events, end, lacking: walk.lacking })
     }
 
@@ -232,14 +234,14 @@ impl View {
     /// The same for the nearby branches from which our join does not descend.
     fn unmerged_beside(&self, cut: &Cut, limit: usize) -> Result<Excerpt> {
         let (before, mut events) =
-            (self.excerpt_before(cut, &Links::new(), WIDEST_CUT)?.events, Vec::new());
+            (self.excerpt_before(cut, &Links::new(), SEARCHED_BESIDE)?.events, Vec::new());
         if let Some((last, first)) = before.first().zip(before.last())
             && let Some(LogEntry { log_index: row, .. }) = self.log_entry(last.index)?
         {
             let (rows, ranks) =
                 (LogIndex::floor_of(row.participation())..row, rank(first)..rank(last));
             let before = BTreeSet::from_iter(before.iter().map(|event| event.index));
-            let rows = self.log(rows, Direction::Backward, Display::Quiet, WIDEST_CUT)?;
+            let rows = self.log(rows, Direction::Backward, Display::Quiet, SEARCHED_BESIDE)?;
             events.extend(rows.into_iter().rev().map(|entry| entry.event));
             events.retain(|event| ranks.contains(&rank(event)) && !before.contains(&event.index));
             events.truncate(limit);
@@ -252,8 +254,7 @@ impl View {
         cut.0.iter().try_for_each(|id| self.find(id).map(|event| heads.extend(event)))?;
         let cited = BTreeSet::from_iter(events.iter().flat_map(|it| it.prev_events()).cloned());
         heads.retain(|head| !cited.contains(head.id()));
-        heads.sort_by_key(|head| Reverse(rank(head)));
-        Ok(Cut(heads.iter().take(WIDEST_CUT).map(|head| head.id().to_owned()).collect()))
+        Ok(Cut(heads.iter().map(|head| head.id().to_owned()).collect()))
     }
 }
 
