@@ -18,8 +18,8 @@ For wade-resync, wade-delivery and wade-federation it has the constants that cut
 | `LONGEST_FORK`, for a live message without a state | it is taken to follow the setting | no |
 | `MOST_READ` of a walk, 1,024 or 4,096 | "unknown", which most callers take for yes or no | no |
 | `MAX_RIVALS`, 8 | further states are not tested together | no |
-| `REACH` of `senders_who_were_out`, 32 member events | messages stay hidden | no |
-| `MAX_APPLIED`, 32 auth events | the event may soft-fail | no |
+| `REACH` of `senders_who_were_out`, 32 knocks and leaves in a row | messages stay hidden | no |
+| `ALWAYS_TRIED`, 32 auth events | the rest [are tried too](bugs/many-member-events-hid-a-message.md), unless they have failed against the same state | yes |
 | `MOST_BRIDGES` and `MOST_UNDONE`, 8 | the rest are not looked at | no |
 | `MAX_REVIEWED`, 16 | older told states are not reviewed | no |
 | guesses in one request, 256 | [further requests follow](bugs/full-lists-forgot-guesses-and-lost-events.md) | yes |
@@ -28,7 +28,7 @@ For wade-resync, wade-delivery and wade-federation it has the constants that cut
 | `backdated`, 256 senders of 1,000 events | the rest come back only by being anchored | no |
 | `MAX_REPLAYED`, 20,000 changes | only a server of the earlier state lifts the seal | only while one lives |
 | `FRONTIER_LIMIT`, 500 branches of history | the rest [wait on disk](bugs/a-wide-history-lost-branches.md) | yes |
-| `WIDEST_CUT`, 500 branches of an excerpt | further branches are not followed | no |
+| `MOST_LACKING`, 500 events that an excerpt lacks | the page [ends early, with a token](bugs/a-wide-excerpt-lost-branches.md) | yes |
 
 ## wade-resync
 

@@ -17,8 +17,6 @@ A model wrote these expected failures. Models had found the bugs, most of them w
 | A large transaction is split only between EDUs. | `a_key_is_delivered_though_its_edu_has_over_24_mib_for_other_devices` |
 | Nobody tells an outsider that its invite has lost. | `an_invite_that_loses_to_its_senders_ban_ends_though_we_are_not_in_the_room` |
 | The knock's template is from before the leave, and it is signed after. It wins in the room, but not at home. | `a_repeated_knock_that_crosses_a_leave_is_shown_as_the_room_has_it` |
-| `WIDEST_CUT` | `the_pages_of_an_excerpt_have_every_branch_however_wide_it_is` |
-| `MAX_APPLIED` | `a_message_is_shown_however_many_member_events_of_its_sender_our_state_lacks` |
 | `MAX_ADDITIONS` | `a_server_takes_back_all_its_additions_however_many` |
 | `MAX_REVIEWED`. The told state stays wrong, though in this story the current state ends right. | `a_member_keeps_no_loser_by_telling_many_more_states_before_its_winner_reaches_us` |
 | `MAX_WAITING_DISPUTES` | `every_witness_that_disputes_our_state_is_heard` |

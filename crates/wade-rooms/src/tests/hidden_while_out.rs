@@ -405,11 +405,17 @@ fn shows_a_message_after_so_many_changes_of_name(changes: usize) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue: many changes of name keep a message hidden")]
 fn a_message_is_shown_however_often_its_sender_changes_his_name_while_we_are_out() {
     assert!(shows_a_message_after_so_many_changes_of_name(1));
-    assert!(
-        shows_a_message_after_so_many_changes_of_name(40),
-        "known issue: many changes of name keep a message hidden"
-    );
+    assert!(shows_a_message_after_so_many_changes_of_name(40));
+}
+
+#[test]
+fn no_number_of_changes_of_name_brings_out_a_message_that_evaded_a_kick() {
+    let mut scene = Scene::after(member(FOUNDER, BOB, "leave"));
+    let spam = scene.hides_one_backdated_to_his_stay();
+
+    scene.misses((0..40).map(|_| member(BOB, BOB, "join")));
+
+    assert!(!scene.shows(&spam));
 }

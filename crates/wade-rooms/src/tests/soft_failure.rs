@@ -354,11 +354,7 @@ fn is_shown_behind_uncounted_joins(joins: usize) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a long line of auth events hides a message")]
 fn a_message_is_shown_however_many_member_events_of_its_sender_our_state_lacks() {
     assert!(is_shown_behind_uncounted_joins(20));
-    assert!(
-        is_shown_behind_uncounted_joins(40),
-        "known issue: a long line of auth events hides a message"
-    );
+    assert!(is_shown_behind_uncounted_joins(40));
 }

@@ -13,6 +13,7 @@ mod full_pool;
 mod hidden_rows;
 mod holes;
 pub(super) mod intake;
+mod member_lines;
 pub(super) mod open_gaps;
 pub(super) mod outliers;
 pub(super) mod pending;

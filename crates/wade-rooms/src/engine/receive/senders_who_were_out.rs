@@ -13,16 +13,19 @@ use std::{
 };
 
 use ruma::events::StateEventType;
-use wade_graph::{AuthEvents, Entry, Event, EventIndex, Graph, Membership, Slot, State};
+use wade_graph::{AuthEvents, Entry, Event, Graph, Membership, Slot, State};
 use wade_store::rooms::LogIndex;
 
-use super::soft_failure::is_removal;
+use super::{
+    member_lines::{Line, Lines},
+    soft_failure::is_removal,
+};
 use crate::{
     Result,
     engine::{Engine, display::Finding},
 };
 
-/// How far a line is followed.
+/// How many of a user's knocks and leaves, or of the joins of one stay, are tested.
 const REACH: usize = 32;
 
 impl Engine {
@@ -62,25 +65,33 @@ impl Engine {
         let rows = self.soft_failures.while_out.of(&self.buffer.cache, sender)?;
         let Some(&last) = rows.last() else { return Ok(()) };
         let current = self.current.state();
-        let now = self.line_from(current.event(&self.buffer, sender)?)?;
+        let mut lines = Lines::default();
+        let now = lines.in_state(&self.buffer, current, sender)?;
+        if now.0.first().is_some_and(|it| it.is_removal) {
+            return Ok(());
+        }
         let has_one_lost = replaced.is_some_and(|it| !now.has(it.event));
-        let last_exit = now.0.iter().find(|it| is_exit(it));
-        let followers = match last_exit.filter(|it| !is_removal(it) && now.is_joined()) {
-            Some(leave) => self.rows_that_follow(leave, last)?,
+        let last_exit = now.0.iter().find(|it| it.is_exit());
+        let followers = match last_exit.filter(|it| !it.is_removal && now.is_joined()) {
+            Some(leave) => self.rows_that_follow(&*self.buffer.event(leave.index)?, last)?,
             None => BTreeSet::new(),
         };
         let (mut shown, mut followed) = (BTreeSet::new(), BTreeMap::new());
         for index in rows {
             let Some((message, state)) = self.hidden_while_out(index)? else { continue };
             let cited = AuthEvents::load(&self.buffer, &message.auth)?;
-            let cited = self.line_from(cited.in_slot(sender).cloned())?;
-            let then = self.line_from(state.event(&self.buffer, sender)?)?;
+            let cited =
+                lines.ending_with(&self.buffer, cited.in_slot(sender).map(|it| it.index))?;
+            let then = lines.in_state(&self.buffer, state, sender)?;
             // What we have not seen to lose may be something that our new resident lacks.
             let mut may_be_behind = index < self.log.start() && !has_one_lost;
             if may_be_behind && then.has_exit_unknown_to(&now) {
                 may_be_behind = !match followed.entry(then.0[0].index) {
                     Occupied(known) => *known.get(),
-                    Vacant(new) => *new.insert(self.does_our_join_follow(&then.0[0])?),
+                    Vacant(new) => {
+                        let member = self.buffer.event(then.0[0].index)?;
+                        *new.insert(self.does_our_join_follow(&member)?)
+                    }
                 };
             }
             // It was accepted after the very leave that hid it, so its sender had come back.
@@ -124,8 +135,10 @@ impl Engine {
         let state = self.current.state();
         let membership = state.get(&self.buffer, user)?.and_then(|it| it.membership);
         let mut is_open = matches!(membership, Some(Membership::Join | Membership::Invite));
-        for join in cited.0.iter().take_while(|it| it.membership() == Some(Membership::Join)) {
-            is_open = is_open || !self.soft_fails_against(join, state)?;
+        let stay = cited.0.iter().take_while(|it| it.membership == Some(Membership::Join));
+        for join in stay.clone().take(REACH).chain(stay.skip(REACH).last()) {
+            is_open =
+                is_open || !self.soft_fails_against(&*self.buffer.event(join.index)?, state)?;
         }
         Ok(is_open)
     }
@@ -189,16 +202,6 @@ impl Engine {
         let member = then.state().get(&self.buffer, Slot::member(message.sender()))?;
         Ok((!is_joined(member)).then_some((message, then.state())))
     }
-
-    fn line_from(&self, mut next: Option<Arc<Event>>) -> Result<Line> {
-        let mut line = Vec::new();
-        while let Some(event) = next.filter(|_| line.len() < REACH) {
-            let cited = AuthEvents::load(&self.buffer, &event.auth)?;
-            next = event.slot().and_then(|slot| cited.in_slot(slot).cloned());
-            line.push(event);
-        }
-        Ok(Line(line))
-    }
 }
 
 /// For a message that has `cited` one line, and was hidden by the one in force `then`.
@@ -206,51 +209,22 @@ fn evaded_nothing(cited: &Line, then: &Line, now: &Line, follows_leave: bool) ->
     let news = now.since(cited);
     // With the event at which the lines meet. If that is a kick, the join after it does not count.
     let stay = &now.0[..now.0.len().min(news.len() + 1)];
-    if news.len() == REACH || stay.iter().any(|it| is_removal(it)) {
+    if stay.iter().any(|it| it.is_removal) {
         return false;
     }
-    let is = |membership, member: &Arc<Event>| member.membership() == Some(membership);
     if follows_leave {
         true
     } else if then.has_exit_unknown_to(cited) || then.has_exit_unknown_to(now) {
         // That exit must have lost to a join. Whoever has left can make their own lose to another exit.
-        let was_removed = then.since(now).iter().any(|it| is_removal(it));
+        let was_removed = then.since(now).iter().any(|it| it.is_removal);
         now.is_joined()
-            && !news.iter().any(|it| is_exit(it) && (!was_removed || then.has(it.index)))
+            && !news.iter().any(|it| it.is_exit() && (!was_removed || then.has(it.index)))
     } else {
         // Its sender's join had lost, to a join rule for instance, and they have been let in since.
-        stay.iter().any(|it| is(Membership::Join, it) || is(Membership::Invite, it))
-    }
-}
-
-/// A member event, and those that it has replaced one after another.
-struct Line(Vec<Arc<Event>>);
-
-impl Line {
-    fn is_joined(&self) -> bool {
-        self.0.first().is_some_and(|it| it.membership() == Some(Membership::Join))
-    }
-
-    fn has(&self, event: EventIndex) -> bool {
-        self.0.iter().any(|it| it.index == event)
-    }
-
-    /// Its events since it parted from `other`.
-    fn since(&self, other: &Self) -> &[Arc<Event>] {
-        &self.0[..self.0.iter().take_while(|it| !other.has(it.index)).count()]
-    }
-
-    /// Or may have one, beyond our reach.
-    fn has_exit_unknown_to(&self, other: &Self) -> bool {
-        let since = self.since(other);
-        since.len() == REACH || since.iter().any(|it| is_exit(it))
+        stay.iter().any(|it| matches!(it.membership, Some(Membership::Join | Membership::Invite)))
     }
 }
 
 fn is_joined(member: Option<Entry>) -> bool {
     member.is_some_and(|it| it.membership == Some(Membership::Join))
-}
-
-fn is_exit(member: &Event) -> bool {
-    matches!(member.membership(), Some(Membership::Leave | Membership::Ban))
 }

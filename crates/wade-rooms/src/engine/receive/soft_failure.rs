@@ -7,7 +7,7 @@
 //! [is let in](super::senders_who_were_out), or was put out [only after them](super::filled_gaps).
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, HashSet},
     sync::Arc,
 };
 
@@ -32,13 +32,16 @@ use crate::{
     },
 };
 
-/// The most auth events that are applied for one event, which bounds what a sender can make us do.
-const MAX_APPLIED: usize = 32;
+/// So many auth events are tried for each event. Further ones are tried only once in vain against each current
+/// state, or a banned user could have us follow a long line for each of their events.
+const ALWAYS_TRIED: usize = 32;
 
 pub(crate) struct SoftFailures {
     /// The row of the last event that soft-failed.
     pub(super) last_row: Saved<LogIndex>,
     pub(super) while_out: HiddenRows,
+    /// A state, and auth events that do not continue it. See [`ALWAYS_TRIED`].
+    tried_in_vain: (State, HashSet<EventIndex>),
 }
 
 impl SoftFailures {
@@ -46,6 +49,7 @@ impl SoftFailures {
         Ok(Self {
             last_row: Saved::load(cache, "soft failures")?,
             while_out: HiddenRows::load(cache)?,
+            tried_in_vain: (State::EMPTY, HashSet::new()),
         })
     }
 }
@@ -134,7 +138,11 @@ impl Engine {
             return Ok(false);
         }
         let mut state = CaughtUp::new(&self.buffer, current);
-        state.apply_auth_events_of(event)?;
+        let tried = &mut self.soft_failures.tried_in_vain;
+        if tried.0 != current {
+            *tried = (current, HashSet::new());
+        }
+        state.apply_auth_events_of(event, &mut tried.1)?;
         Ok(!state.allows(event)?)
     }
 
@@ -174,35 +182,53 @@ struct CaughtUp<'a> {
     buffer: &'a WriteBuffer,
     current: State,
     applied: HashMap<Slot, Arc<Event>>,
-    visited: Vec<EventIndex>,
 }
 
 impl<'a> CaughtUp<'a> {
     fn new(buffer: &'a WriteBuffer, current: State) -> Self {
-        Self { buffer, current, applied: HashMap::new(), visited: Vec::new() }
+        Self { buffer, current, applied: HashMap::new() }
     }
 
     /// Applies, oldest first, each auth event that directly replaces what the state has and that
     /// the state allows. A ban or a kick is replaced only by an event that knew of it.
-    fn apply_auth_events_of(&mut self, event: &Event) -> Result<()> {
-        for &index in &event.auth {
-            let cited = self.buffer.event(index)?;
-            let Some(slot) = cited.slot() else { continue };
-            let present = self.get(slot)?;
-            let is_invited = present.as_ref().map_or(Ok(false), |it| self.is_first_invite(it))?;
-            // Events are numbered after their auth events, so a lower number replaces no higher one.
-            if present.is_some_and(|present| present.index >= index && !is_invited)
-                || self.visited.contains(&index)
-                || self.visited.len() == MAX_APPLIED
-            {
-                continue;
-            }
-            self.visited.push(index);
-            self.apply_auth_events_of(&cited)?;
-            let is_next = is_invited && cited.membership() == Some(Membership::Join)
-                || self.get(slot)?.is_none_or(|present| cited.auth.contains(&present.index));
-            if is_next && self.allows(&cited)? {
-                self.applied.insert(slot, cited);
+    fn apply_auth_events_of(
+        &mut self,
+        event: &Event,
+        tried_in_vain: &mut HashSet<EventIndex>,
+    ) -> Result<()> {
+        enum Step {
+            Visit(EventIndex),
+            Apply { cited: Arc<Event>, slot: Slot, is_invited: bool },
+        }
+        let mut steps = Vec::from_iter(event.auth.iter().rev().copied().map(Step::Visit));
+        let mut visited = HashSet::new();
+        while let Some(step) = steps.pop() {
+            match step {
+                Step::Visit(index) => {
+                    let cited = self.buffer.event(index)?;
+                    let Some(slot) = cited.slot() else { continue };
+                    let present = self.get(slot)?;
+                    let is_invited =
+                        present.as_ref().map_or(Ok(false), |it| self.is_first_invite(it))?;
+                    // Events are numbered after their auth events, so a lower number replaces no higher one.
+                    if present.is_some_and(|present| present.index >= index && !is_invited)
+                        || visited.len() >= ALWAYS_TRIED && tried_in_vain.contains(&index)
+                        || !visited.insert(index)
+                    {
+                        continue;
+                    }
+                    steps.push(Step::Apply { cited: cited.clone(), slot, is_invited });
+                    steps.extend(cited.auth.iter().rev().copied().map(Step::Visit));
+                }
+                Step::Apply { cited, slot, is_invited } => {
+                    let is_next = is_invited && cited.membership() == Some(Membership::Join)
+                        || self.get(slot)?.is_none_or(|it| cited.auth.contains(&it.index));
+                    if is_next && self.allows(&cited)? {
+                        self.applied.insert(slot, cited);
+                    } else {
+                        tried_in_vain.insert(cited.index);
+                    }
+                }
             }
         }
         Ok(())
