@@ -164,7 +164,6 @@ fn a_banned_server_does_not_learn_who_was_invited_while_a_fork_still_counted_it_
 }
 
 #[test]
-#[should_panic(expected = "known issue: a banned server learns who spoke after its ban")]
 fn a_banned_server_is_given_nothing_that_follows_its_ban() {
     let (mut server, mut model, _) = closed_room();
     let (fork, start) = (model.heads(), model.order.len());
@@ -175,8 +174,8 @@ fn a_banned_server_is_given_nothing_that_follows_its_ban() {
 
     server.merge_any_fork(&mut model).unwrap();
 
-    let learns = is_given(&server, "rogue", &later);
-    assert!(!learns, "known issue: a banned server learns who spoke after its ban");
+    assert!(!is_given(&server, "rogue", &later) && server.serves("rogue", &ban[0]));
+    assert!(server.view().status().removed.contains(server_name!("rogue")));
 }
 
 /// Where a peer's word is of no use, our present state stands in for the one before an event.

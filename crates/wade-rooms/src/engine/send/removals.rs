@@ -324,8 +324,8 @@ impl Engine {
     }
 
     /// Even a redacted member event names its user. So once others have entered a closed room, a former member
-    /// is shown only what there was when it dropped out. A server that we did not count in, and that anybody
-    /// could have made join on old parents, is shown only the event that keeps it out.
+    /// is shown only what there was when it dropped out. So it is if it needs no more. A server that we did not
+    /// count in, and that anybody could have made join on old parents, is shown only the event that keeps it out.
     fn closing_alone(&mut self, server: &ServerName, waiting: Waiting) -> Result<Option<Removal>> {
         let (Waiting { since, readable_until, .. }, now) = (waiting, self.current.state());
         let (was_member, is_closed) = (readable_until == since, !self.is_public_in(now)?);
@@ -340,13 +340,53 @@ impl Engine {
         });
         if was_member {
             let earlier = Removal::read(self.cache(), server)?;
-            return Ok(earlier.filter(|it| have_others_entered && it.readable_until == since));
+            let Some(earlier) = earlier.filter(|it| it.readable_until == since) else {
+                return Ok(None);
+            };
+            let is_enough = have_others_entered || self.counts_all_heads(server, &earlier, then)?;
+            return Ok(is_enough.then_some(earlier));
         }
         let (heads, events_end) = (vec![row.event], EventIndex(row.event.0 + 1));
         let earlier = Removal::read(self.cache(), server)?.filter(|it| it.covers(row.event));
         let removal =
             earlier.unwrap_or(Removal { heads, log_end: since.next(), events_end, readable_until });
         Ok(have_others_entered.then_some(removal))
+    }
+
+    /// Whether `server` needs no merge to count the heads of `removal`, which followed the state `before`. They are
+    /// all deeper than its joins, and it has changed no membership since.
+    fn counts_all_heads(
+        &mut self,
+        server: &ServerName,
+        removal: &Removal,
+        before: State,
+    ) -> Result<bool> {
+        let mut shallowest = u64::MAX;
+        for &head in &removal.heads {
+            shallowest = shallowest.min(self.buffer.event(head)?.depth());
+        }
+        let mut states = vec![before];
+        for &head in &removal.heads {
+            states.extend(self.buffer.meta(head)?.state_after());
+        }
+        for state in states {
+            for entry in state.entries(&self.buffer, Prefix::server(server)) {
+                let entry = entry?;
+                if entry.membership == Some(Membership::Join)
+                    && self.buffer.event(entry.event)?.depth() >= shallowest
+                {
+                    return Ok(false);
+                }
+            }
+        }
+        for row in (removal.readable_until.0..self.log.end().0).map(LogIndex) {
+            let Some(row) = self.buffer.log_row(row)? else { continue };
+            let event = self.buffer.event(row.event)?;
+            if event.membership().is_some() && event.sender().server_name() == server {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn save_removal(&mut self, server: &ServerName, removal: &Removal) {
