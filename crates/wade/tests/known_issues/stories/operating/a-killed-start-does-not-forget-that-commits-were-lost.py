@@ -1,4 +1,4 @@
-"""Bob bans Alice after a dump. The database goes back to that, and the start that finds the loss is killed as it notes it.
+"""Bob mutes Alice after a dump, which no ledger notes. The database goes back to that, and the start that finds the loss is killed as it notes it.
 After the next, no room may sign before it has caught up. HOW=restored kills `wade restored` instead. CONTROL=1 kills later."""
 
 import asyncio
@@ -14,6 +14,7 @@ from events import escape
 from world import need, succeeded, until
 
 ROOMS = 40
+LEVELS = "m.room.power_levels", ""
 
 
 async def story(world):
@@ -28,11 +29,13 @@ async def story(world):
             await alice.state(room)
         database.dump()
         for room in rooms:
-            await bob.must("POST", f"/rooms/{escape(room)}/ban", {"user_id": alice.id})
+            levels = f"/rooms/{escape(room)}/state/m.room.power_levels/"
+            content = (await bob.state(room))[LEVELS]["content"]
+            await bob.must("PUT", levels, {**content, "events_default": 50})
 
-        async def is_out():
-            return not await alice.rooms()
-        need(await until(is_out, 30), "the bans did not arrive")
+        async def is_muted():
+            return all([(await alice.state(room))[LEVELS]["content"].get("events_default") == 50 for room in rooms])
+        need(await until(is_muted, 30), "the mutes did not arrive")
         await home.stop()
         database.restore()
         away.process.send_signal(signal.SIGSTOP)
@@ -51,10 +54,10 @@ async def story(world):
             first.wait()
 
         await home.start()
-        sends = await asyncio.gather(*(alice.call(*alice.message(room, "though banned")) for room in rooms))
+        sends = await asyncio.gather(*(alice.call(*alice.message(room, "though muted")) for room in rooms))
         statuses = collections.Counter(it.status for it in sends)
         need(set(statuses) <= {200, 503}, f"the sends got {statuses}")
-        expect(not statuses[200], f"the server had noted the loss, yet signed a banned user's message in {statuses[200]} of {ROOMS} rooms before catching up")
+        expect(not statuses[200], f"the server had noted the loss, yet signed a muted user's message in {statuses[200]} of {ROOMS} rooms before catching up")
 
 
 run(story)
