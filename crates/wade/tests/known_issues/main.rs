@@ -426,6 +426,23 @@ fixed! { clients:
     delayed_events_go_out_in_order_after_a_restart,
 }
 
+known_issues! { client_views:
+    a_lazy_client_learns_of_a_ban_that_has_expired
+        => "the client is wrong about ['@carol', '@eve']",
+    the_gap_of_a_room_that_was_held_back_has_its_messages
+        => "the sync and its gap have 3 of 8 messages",
+    sliding_sync_repeats_no_event_after_a_restart
+        => "one connection was given a message 2 times",
+    num_live_counts_the_new_events_of_a_timeline
+        => "num_live is 2 for 1 new events; num_live is 1 for 3 new events",
+    a_suspended_user_can_redact_by_send
+        => "redacting his own message gives 403 M_USER_SUSPENDED",
+    a_redacted_event_is_not_judged_by_its_content
+        => "the name never reached the room; contains_url gives an event without a URL",
+    an_expired_mention_is_not_counted
+        => "an expired mention counts (1, 1), and after a restart (0, 0)",
+}
+
 known_issues! { catching_up:
     two_bad_items_hold_up_nothing_after_a_bridges_outage
         => "the bridge lacks three good messages",
