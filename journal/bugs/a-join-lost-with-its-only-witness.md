@@ -25,6 +25,10 @@ and nothing else is shown without a state. Now they go into `/messages`, if the 
 
 **What is left.** A plain server never gets them. And among real servers of which only those two lived, the member took 13 minutes to give up on the state and show the message.
 
+**With Synapse.** A model played four variants. In each, what was said after the new join came within a second. The earlier message came in only one.
+Synapse asks us for the state before the join's parent, and we deny knowing it. Under partial state nobody knows it, and `a_message_reaches_synapse_though_its_join_was_lost` is expected to fail.
+Under full state, the state before a sole parent that is a message is the one before our join, so we could tell it. That has not been tried.
+
 ## What failed
 
 To keep the user in, we tried to give the denying member a further join on its own heads, and to use

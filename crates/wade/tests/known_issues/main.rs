@@ -96,6 +96,11 @@ known_issues! { withheld_copies:
         => "Sam's sync lacks",
 }
 
+known_issues! { joins_lost_with_their_witness:
+    a_message_reaches_synapse_though_its_join_was_lost
+        => "Sam lacks the message under the lost join",
+}
+
 known_issues! { crossed_visits:
     a_short_visit_shows_no_message_that_was_redacted_before_it
         => "Carol first joined after the redaction",
