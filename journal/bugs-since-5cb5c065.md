@@ -65,7 +65,7 @@ The outcomes are model-labelled, and each file says what its fix leaves. The old
 | [Three servers decided which event is nearest to a date](bugs/three-servers-decided-a-date.md) | fixed in part |
 | [A redacted join in version 8 splits the members](bugs/a-redacted-join-in-version-8-splits-the-members.md) | impossible, by reading |
 | [A delegate blanks a message on Synapse (open)](bugs/a-delegate-blanks-a-message.md) | no time |
-| [A join whose answer we reject is signed anew (open)](bugs/a-join-whose-answer-we-reject-is-signed-anew.md) | no time |
+| [A join whose answer we reject is signed anew](bugs/a-join-whose-answer-we-reject-is-signed-anew.md) | fixed in part |
 | [A short visit shows a redacted message (open)](bugs/a-short-visit-shows-a-redacted-message.md) | no time |
 | [Events of a denied server lack their key (open)](bugs/events-of-a-denied-server-lack-their-key.md) | no time |
 | [A member can claim all of a device's one-time keys (open)](bugs/a-member-claimed-all-one-time-keys.md) | tried and failed |
@@ -329,6 +329,63 @@ The outcomes are model-labelled, and each file says what its fix leaves. The old
 | [`initial_state` got invites past the rate and the block](bugs/initial-state-gets-invites-past-the-rate-and-the-block.md) | fixed |
 | [`wade migrate` never finished on a database that held no server](bugs/migrate-of-an-unstarted-database-can-never-finish.md) | fixed |
 | [`wade restored` as root turned off the check for lost commits](bugs/restored-as-root-turns-off-the-check-for-lost-commits.md) | fixed |
+| [A ban undid forgetting](bugs/a-ban-undid-forgetting.md) | fixed in part |
+| [A client keeps a newcomer's blank copy (open)](bugs/a-client-keeps-a-newcomers-blank-copy.md) | no time |
+| [A crash left a new room half made](bugs/a-crash-left-a-new-room-half-made.md) | fixed |
+| [A deleted upload kept an old database from starting](bugs/a-deleted-upload-kept-an-old-database-from-starting.md) | fixed in part |
+| [A state that the next page had disproved kept a page open (fixed in part)](bugs/a-disproved-state-kept-a-page-open.md) | fixed in part |
+| [A filtered bot missed the messages before a kick](bugs/a-filtered-bot-missed-the-messages-before-a-kick.md) | fixed |
+| [A filtered message brought no new counts](bugs/a-filtered-message-brought-no-new-counts.md) | fixed |
+| [A full disk kept a logout from the ledger](bugs/a-full-disk-kept-a-logout-from-the-ledger.md) | fixed in part |
+| [A guess behind a lost parent outlasted a rejoin](bugs/a-guess-outlasted-a-rejoin.md) | fixed in part |
+| [A hidden invite never reached a running client](bugs/a-hidden-invite-never-reached-a-running-client.md) | fixed |
+| [A huge EDU of room keys was dropped](bugs/a-huge-edu-of-room-keys-was-dropped.md) | fixed |
+| [A knock could not be taken back once its resident had left](bugs/a-knock-outlasted-its-resident.md) | fixed in part |
+| [A late redaction of state is refused under retention (open)](bugs/a-late-redaction-of-state-is-refused-under-retention.md) | no time |
+| [A lost join got a false 403](bugs/a-lost-join-got-a-false-403.md) | fixed in part |
+| [Our own lost join was taken for a kick](bugs/a-lost-join-was-taken-for-a-kick.md) | fixed |
+| [A redacted event is still judged by its content (open)](bugs/a-redacted-event-is-still-judged-by-its-content.md) | no time |
+| [A redacted invite leaves a newcomer's state interim (open)](bugs/a-redacted-invite-leaves-the-state-interim.md) | no time |
+| [A rejoin was refused late](bugs/a-rejoin-was-refused-late.md) | fixed in part |
+| [A remote user's 21st thread receipt deleted the first](bugs/a-remote-users-21st-thread-receipt-deleted-the-first.md) | fixed |
+| [A repeated knock that crossed a leave stood unseen](bugs/a-repeated-knock-crossed-a-leave.md) | fixed |
+| [A restart ended a job of redactions](bugs/a-restart-ended-a-job-of-redactions.md) | fixed |
+| [A restart ended the links in emails](bugs/a-restart-ended-the-links-in-emails.md) | fixed |
+| [A restart makes sliding sync repeat events (open)](bugs/a-restart-makes-sliding-sync-repeat-events.md) | no time |
+| [A restore after a run on an empty disk ignored the ledger](bugs/a-restore-after-an-empty-disk-ignored-the-ledger.md) | fixed |
+| [A restore put the members of a blocked room out](bugs/a-restore-put-the-members-of-a-blocked-room-out.md) | fixed |
+| [A restore repeated to-device messages](bugs/a-restore-repeated-to-device-messages.md) | fixed in part |
+| [A restore revived a declined invite](bugs/a-restore-revived-a-declined-invite.md) | fixed |
+| [A restore undid purges and redactions](bugs/a-restore-undid-purges-and-redactions.md) | fixed in part |
+| [A restore unlocked an account that was younger than the backup](bugs/a-restore-unlocked-a-young-account.md) | fixed |
+| [A restore waits over a minute for a peer with retention (open)](bugs/a-restore-waits-for-a-peer-with-retention.md) | no time |
+| [A room that was left after the backup looked joined](bugs/a-room-that-was-left-after-the-backup-looked-joined.md) | fixed in part |
+| [A search matched scattered letters](bugs/a-search-matched-scattered-letters.md) | fixed |
+| [A suspended user cannot redact by `/send` (open)](bugs/a-suspended-user-cannot-redact-by-send.md) | no time |
+| [A sync after a rejoin is out of order (open)](bugs/a-sync-after-a-rejoin-is-out-of-order.md) | no time |
+| [A user cannot redact their own expired message](bugs/a-user-cannot-redact-their-own-expired-message.md) | no time |
+| [A wide excerpt lost branches](bugs/a-wide-excerpt-lost-branches.md) | fixed |
+| [A witness adds to the state at our join, or has a dead server's events dropped (open)](bugs/a-witness-adds-or-drops-at-our-join.md) | tried and failed |
+| [An erased or ignored root hid its replies](bugs/an-erased-or-ignored-root-hid-its-replies.md) | fixed |
+| [An erased reply marked the main timeline as read](bugs/an-erased-reply-marked-the-main-timeline-as-read.md) | fixed in part |
+| [An event stayed below our join though its parent was not](bugs/an-event-stayed-below-our-join.md) | fixed |
+| [An expired mention stays unread until a restart (open)](bugs/an-expired-mention-stays-unread-until-a-restart.md) | no time |
+| [An import ended a device's older tokens](bugs/an-import-ended-a-devices-older-tokens.md) | fixed in part |
+| [An import forgot which to-device messages had come](bugs/an-import-forgot-which-to-device-messages-had-come.md) | fixed |
+| [An import never gave a room that Synapse had held back](bugs/an-import-never-gave-a-room-that-synapse-had-held-back.md) | fixed in part |
+| [An invite outlasts a ban by its own Synapse (open)](bugs/an-invite-outlasted-a-ban-by-its-own-synapse.md) | tried and failed |
+| [Expiry hides a ban from a lazy client (open)](bugs/expiry-hides-a-ban-from-a-lazy-client.md) | no time |
+| [Many member events hid a message](bugs/many-member-events-hid-a-message.md) | fixed in part |
+| [`wade migrate` left rows behind, and succeeded](bugs/migrate-left-rows-behind-and-succeeded.md) | fixed |
+| [`num_live` counts the wrong events (open)](bugs/num-live-counts-the-wrong-events.md) | no time |
+| [Owed messages expire though Synapse dropped them (open)](bugs/owed-messages-expire-though-synapse-dropped-them.md) | no time |
+| [Reactions and old dates moved a room in the list](bugs/reactions-and-old-dates-moved-a-room-in-the-list.md) | fixed |
+| [Synapse's page tokens were misread](bugs/synapses-page-tokens-were-misread.md) | fixed in part |
+| [The gap of a room that was held back is empty (open)](bugs/the-gap-of-a-room-that-was-held-back-is-empty.md) | no time |
+| [The ledger kept redacted and purged text](bugs/the-ledger-kept-redacted-and-purged-text.md) | fixed |
+| [The search for a lost parent never slowed](bugs/the-search-for-a-lost-parent-never-slowed.md) | fixed in part |
+| [Three bounds kept a told state wrong](bugs/three-bounds-kept-a-told-state-wrong.md) | fixed |
+| [Unmuting made the muted past notify](bugs/unmuting-made-the-muted-past-notify.md) | fixed |
 
 ## What the fixes cost
 

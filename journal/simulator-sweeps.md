@@ -349,3 +349,9 @@ About 290 new seeds from 56000000 passed at `cb561e70`. With some of the fixes, 
 - In 56001048 a server with `repair = false` and a clock that was ahead took a topic for older than its join, since the room was at the greatest depth and the parent was late. Neither the topic nor any later event counted.
   That has been [mended](bugs/an-event-stayed-below-our-join.md).
 - In 56002001 a user rejoined through a resident that did not cite their last messages. Their next did not descend from those, and a client was shown it first. That looks like [the known issue](rejoining.md).
+
+## The failures from 57000000
+
+Of 1,500 seeds on the `profiling` build of `bc59dfa9`, with a stricter `saved` check, eight failed. None is traced to the end.
+57000297, 57000553, 57001109 and 57001381 leak a message. In 57000531 and 57000664 a message is not shown or not held, with nobody hostile.
+In 57000351 all servers differ from the oracle, and in 57001006 an unauthorized message is shown.
