@@ -402,3 +402,26 @@ async fn an_erased_reply_in_a_thread_marks_only_that_thread_as_read() {
 
     assert_eq!(crate::push::unread(&bob, &room).await, [1, 1]);
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an expired message cannot be redacted by its sender")]
+async fn a_user_can_redact_their_own_expired_message() {
+    let world = World::new();
+    let (hub, mut tidy) = (world.wade().await, Server::new(&world));
+    tidy.set("retention.messages_for", "2s").start().await;
+    let ((ada, room), bob) = (public_room(&hub).await, tidy.user("bob").await);
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    let regret = bob.say(&room, "A regret").await;
+    ada.sees(&room, &regret).await;
+    chat(&ada, &room, 2200, "Old news").await;
+    ada.say(&room, "zq-the-last").await;
+    eventually("the last has come", async || stores(&tidy, "zq-the-last").then_some(())).await;
+    forgets(&tidy, "zq-the-last").await;
+
+    let answer = bob.put(&format!("/rooms/{room}/redact/{}/1", escape(&regret)), json!({})).await;
+    assert!(
+        answer.status == 200,
+        "known issue: an expired message cannot be redacted by its sender"
+    );
+}
