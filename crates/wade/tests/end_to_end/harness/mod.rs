@@ -10,13 +10,16 @@
 //! ada.sees(&room, &bob.say(&room, "Hello").await).await;
 //! ```
 //!
-//! Everything is killed and deleted on drop. A failing test prints the end of each server's log.
+//! Everything is killed and deleted on drop. A failing test prints the end of each server's log,
+//! and `cargo xtask` keeps the whole logs.
 
 #![allow(dead_code, reason = "a toolbox: each test takes what it needs")]
 
 mod attack;
+mod backstage;
 mod browser;
 mod client;
+mod folder;
 mod gate;
 mod policy_server;
 mod port;

@@ -29,7 +29,7 @@ use wade_graph::{Identity, RoomVersion, Unverified};
 use wade_net::{FederationRequest, Limits, Listening, Settings, Transport, testing::Site};
 use wade_protocol::gossip;
 
-use super::{Answer, Server, TIMEOUT, World, in_time};
+use super::{Answer, Server, TIMEOUT, World, backstage, in_time};
 
 const STREAM: &str = "/_matrix/federation/unstable/org.riverbendcommons.relay/{room}";
 
@@ -102,7 +102,8 @@ impl Puppet {
             .fallback_service(any(record).with_state(inbox.clone()));
         let certificate = CertificateDer::from_pem_file(world.certificate()).unwrap();
         let key = PrivateKeyDer::from_pem_file(world.private_key()).unwrap();
-        let name = format!("{host}:{}", Site::open(certificate, key, router).await.port());
+        let site = backstage::run(Site::open(certificate, key, router)).await;
+        let name = format!("{host}:{}", site.port());
 
         let identity = Identity::from_seed(name.parse().unwrap(), "1".into(), &rand::random());
         keys.set(announcing(&identity, if is_censor { &["relay"] } else { &[] })).unwrap();
@@ -291,7 +292,7 @@ impl Puppet {
             .unwrap();
     }
 
-    /// Waits for an event that is `wanted`. Use this for a crowd: gates and puppets share the test's
+    /// Waits for an event that is `wanted`. Use this for a crowd: gates share the test's
     /// thread, and answer nobody while [`Self::is_pushed`] copies every inbox.
     pub(crate) async fn hears(&self, wanted: impl Fn(&Value) -> bool) {
         let mut inbox = self.inbox.subscribe();

@@ -1,5 +1,5 @@
 use std::{
-    env, fs,
+    fs,
     ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
@@ -11,19 +11,16 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, KeyUsagePurpose,
 };
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
-use tempfile::TempDir;
 use wade_lab_postgres::Cluster;
 use wade_lab_room::{Form, Room, RoomSpec};
 use wade_net::testing::Site;
 
-use super::{Gate, Server};
+use super::{Gate, Server, folder::Folder};
 
 /// A temporary folder and a certificate authority, shared by the servers of one test.
-///
-/// With `KEEP_TEST_FILES` set, the folder is left behind with every log and database.
 #[derive(Clone)]
 pub(crate) struct World {
-    folder: Arc<TempDir>,
+    folder: Arc<Folder>,
     issuer: Arc<CertifiedIssuer<'static, KeyPair>>,
     /// Where its servers keep their data, unless that is SQLite.
     pub postgres: Option<&'static Cluster>,
@@ -47,16 +44,14 @@ impl World {
 
     /// For tests of what only SQLite has, such as its file.
     pub(crate) fn on_sqlite() -> Self {
-        let mut folder = TempDir::with_prefix("wade-test-").unwrap();
-        folder.disable_cleanup(env::var_os("KEEP_TEST_FILES").is_some());
-
         let mut params = CertificateParams::default();
         params.distinguished_name.push(DnType::CommonName, "Wade's tests");
         params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         let authority = CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap();
         let authority = Arc::new(authority);
-        let world = Self { folder: Arc::new(folder), issuer: authority.clone(), postgres: None };
+        let world =
+            Self { folder: Arc::new(Folder::new()), issuer: authority.clone(), postgres: None };
 
         // Servers are named by address and port, so one certificate serves them all.
         let key = KeyPair::generate().unwrap();
