@@ -6,45 +6,76 @@ use std::{
     os::unix::fs::symlink,
     path::{Path, PathBuf},
     process::Command,
+    thread,
 };
 
 use anyhow::{Context, Result, ensure};
 
-use crate::shell::{cargo, command, root, run, succeeds, target_dir, try_to_install};
+use crate::{
+    shell::{cargo, command, root, run, succeeds, target_dir, try_to_install},
+    suites::{END_TO_END, Test},
+};
 
 /// What pins the versions, in the tests' own folder.
 const MANIFESTS: &str = "crates/wade/tests/interop";
+const SYNAPSE: &str = "requirements.txt";
 const BRIDGE: &str = "bridge-requirements.txt";
 const SYNADM: &str = "synadm-requirements.txt";
 const STORIES: &str = "stories-requirements.txt";
 const SMTP: &str = "smtp-requirements.txt";
 const PSYCOPG: &str = "psycopg-requirements.txt";
 
+/// The ignored tests of the libraries and of these programs are the ones that need installing.
+const SUITES: [&str; 2] = [END_TO_END, "demo"];
+/// It is ignored for its length, and has nothing to do with Synapse.
+const LONG_ABSENCE: &str = "repairing::absence";
+
 pub(crate) fn tests() -> Result<Command> {
     install()?;
     // With `--workspace` the features are those of the main test run, so nothing is built again.
-    let mut tests =
-        cargo("test --locked --workspace --lib --test end_to_end --test demo -- --ignored");
-    // The one long absence is ignored for its length, and has nothing to do with Synapse.
-    tests.args(["--skip", "repairing::absence"]);
+    let mut tests = cargo("test --locked --workspace --lib");
+    tests.args(SUITES.iter().flat_map(|suite| ["--test", suite]));
+    tests.args(["--", "--ignored", "--skip", LONG_ABSENCE]);
     Ok(tests)
 }
 
+/// Whether an ignored test is one of [`tests`].
+pub(crate) fn includes(test: &Test) -> bool {
+    let has_such = test.suite.is_library || SUITES.contains(&test.suite.name.as_str());
+    has_such && !test.matches(&[LONG_ABSENCE])
+}
+
+/// All at once, since the installers mostly wait for downloads.
 pub(crate) fn install() -> Result<()> {
-    let sources = ["rust-sdk/Cargo.toml", "rust-sdk/Cargo.lock", "rust-sdk/src/main.rs"];
-    install_once("rust", &sources, rust_sdk_client)?;
-    install_once("python", &["requirements.txt"], |it| python_packages(it, "requirements.txt"))?;
-    install_once("psycopg", &[PSYCOPG], postgres_driver)?;
-    install_once("synadm", &[SYNADM], |it| python_packages(it, SYNADM))?;
-    install_once("bridge", &[BRIDGE], |it| python_packages(it, BRIDGE))?;
-    install_once("stories", &[STORIES], |it| python_packages(it, STORIES))?;
-    install_once("smtp", &[SMTP], |it| python_packages(it, SMTP))?;
-    install_once("node", &["package.json", "package-lock.json"], node_packages)?;
-    let provider = ["provider/package.json", "provider/package-lock.json"];
-    install_once("openid", &provider, |it| node_packages(&it.join("provider")))?;
-    install_pebble()?;
-    install_faketime()?;
-    link_chromium()
+    let installers: [fn() -> Result<()>; _] = [
+        || {
+            let sources = ["rust-sdk/Cargo.toml", "rust-sdk/Cargo.lock", "rust-sdk/src/main.rs"];
+            install_once("rust", &sources, rust_sdk_client)
+        },
+        || {
+            install_python("python", SYNAPSE)?;
+            install_once("psycopg", &[PSYCOPG], postgres_driver)
+        },
+        || install_python("synadm", SYNADM),
+        || install_python("bridge", BRIDGE),
+        || install_python("stories", STORIES),
+        || install_python("smtp", SMTP),
+        || install_once("node", &["package.json", "package-lock.json"], node_packages),
+        || {
+            let provider = ["provider/package.json", "provider/package-lock.json"];
+            install_once("openid", &provider, |it| node_packages(&it.join("provider")))
+        },
+        install_pebble,
+        install_faketime,
+        link_chromium,
+    ];
+    fs::create_dir_all(target_dir().join("tmp/interop"))?;
+    let outcomes = installers.map(thread::spawn).map(|it| it.join().expect("it does not panic"));
+    outcomes.into_iter().collect()
+}
+
+fn install_python(name: &str, manifest: &str) -> Result<()> {
+    install_once(name, &[manifest], |folder| python_packages(folder, manifest))
 }
 
 /// An ACME authority, and the DNS server that comes with it.
@@ -92,7 +123,11 @@ fn link_chromium() -> Result<()> {
 }
 
 /// Installs into a fresh folder, unless that has been done from the same manifests.
-fn install_once(name: &str, manifests: &[&str], install: fn(&Path) -> Result<()>) -> Result<()> {
+fn install_once(
+    name: &str,
+    manifests: &[&str],
+    install: impl Fn(&Path) -> Result<()>,
+) -> Result<()> {
     let folder = target_dir().join("tmp/interop").join(name);
     let sources: Vec<_> = manifests.iter().map(|file| root().join(MANIFESTS).join(file)).collect();
     let wanted = sources.iter().map(fs::read_to_string).collect::<Result<String, _>>()?;

@@ -13,9 +13,11 @@ pub(crate) fn tests() -> Result<Command> {
     interop::install()?;
     // With `--workspace` the features are those of the main test run, so nothing is built again.
     let mut stories = cargo("test --locked --workspace --test known_issues -- --ignored");
-    if !is_root() {
-        // These listen on port 443, or mount a file system.
-        stories.args(["--skip", "as_root::"]);
-    }
+    stories.args(left_out().iter().flat_map(|name| ["--skip", name]));
     Ok(stories)
+}
+
+/// Only root can play the stories that listen on port 443, or mount a file system.
+pub(crate) fn left_out() -> &'static [&'static str] {
+    if is_root() { &[] } else { &["as_root::"] }
 }

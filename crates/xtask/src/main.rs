@@ -4,12 +4,15 @@
 
 mod checks;
 mod interop;
+mod isolation;
 mod known_issues;
 mod lab;
 mod package;
+mod phases;
+mod plan;
+mod pool;
 mod postgres;
 mod shell;
-mod side_by_side;
 mod suites;
 
 use std::{
@@ -19,12 +22,13 @@ use std::{
 
 use anyhow::{Result, anyhow};
 
-use crate::shell::run;
+use crate::{checks::Scenarios, shell::run};
 
 const USAGE: &str = "\
-usage: cargo xtask quick             format, lints, unit tests, and end-to-end tests on SQLite
+usage: cargo xtask quick             format, lints, unit tests, seeds, and end-to-end tests on SQLite
        cargo xtask test              format, lints, and every test
-       cargo xtask test --scenarios  the same, and then the lab's short scenarios
+       cargo xtask test --scenarios  the same, and the lab's scenarios
+       cargo xtask only FILTER...    the tests of any kind with one of these in their names
        cargo xtask interop [FILTER]  only the tests against Synapse and real clients
        cargo xtask postgres [FILTER] only the end-to-end tests, on PostgreSQL
        cargo xtask known-issues [FILTER]  only the stories of open bugs, which must still break
@@ -36,14 +40,17 @@ fn main() -> ExitCode {
     let arguments: Vec<String> = env::args().skip(1).collect();
     let outcome = match arguments.split_first() {
         Some((task, [])) if task == "quick" => checks::quick(),
-        Some((task, [])) if task == "test" => checks::test(),
+        Some((task, [])) if task == "test" => checks::test(Scenarios::OnlySmoke),
         Some((task, [option])) if task == "test" && option == "--scenarios" => {
-            checks::test().and_then(|()| checks::scenarios())
+            checks::test(Scenarios::All)
         }
+        Some((task, filters @ [_, ..])) if task == "only" => checks::only(filters),
         Some((task, filters)) if task == "interop" => run_with(interop::tests(), filters),
         Some((task, filters)) if task == "postgres" => run_with(postgres::tests(), filters),
         Some((task, filters)) if task == "known-issues" => run_with(known_issues::tests(), filters),
-        Some((task, [name])) if task == "scenario" => run_with(lab::scenario(name), &[]),
+        Some((task, [name])) if task == "scenario" => {
+            run_with(lab::build().and_then(|()| lab::scenario(name)), &[])
+        }
         Some((task, [])) if task == "package" => package::package("release"),
         Some((task, [profile])) if task == "package" => package::package(profile),
         Some((task, options)) if task == "demo" => lab::demo(options),

@@ -10,7 +10,7 @@ use wade_lab_postgres::{HOW_TO_INSTALL, STORE_VARIABLE, find_programs};
 use crate::shell::{cargo, try_to_install};
 
 /// These tests choose their own store, so a second run would show nothing new.
-const ON_ONE_STORE: &[&str] =
+pub(crate) const ON_ONE_STORE: &[&str] =
     &["operating::upgrading", "postgres::", "disks::backups", "disks::damaged", "disks::full"];
 
 /// The tests start their own servers, so only the programs are needed.

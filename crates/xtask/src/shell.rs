@@ -5,6 +5,7 @@ use std::{
     ffi::OsStr,
     path::{Path, PathBuf},
     process::{Command, Stdio},
+    sync::Mutex,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -72,6 +73,9 @@ pub(crate) fn is_root() -> bool {
 /// Installs a Debian package, if we are root on a system that has them. The caller checks whether
 /// that worked, and otherwise says what to install.
 pub(crate) fn try_to_install(package: &str) {
+    // A second apt-get would fail on the lock of the first.
+    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+    let _turn = ONE_AT_A_TIME.lock();
     if is_root() && succeeds(&mut command("apt-get", "--version")) {
         let mut install = command("apt-get", "install --yes --no-install-recommends");
         install.arg(package).env("DEBIAN_FRONTEND", "noninteractive");

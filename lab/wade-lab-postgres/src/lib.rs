@@ -22,6 +22,9 @@ use socket2::{Domain, Socket, Type};
 /// Tests that can run on either store use PostgreSQL when this variable is `postgres`.
 pub const STORE_VARIABLE: &str = "TEST_STORE";
 
+/// A new server's files are copied from the [`Template`] whose path is in this variable, if it is set.
+pub const TEMPLATE_VARIABLE: &str = "TEST_POSTGRES_TEMPLATE";
+
 pub const HOW_TO_INSTALL: &str = "the tests need PostgreSQL 14 or later, installed but not \
     necessarily running (on Debian: apt-get install postgresql)";
 
@@ -62,6 +65,19 @@ fn has_programs(folder: &impl AsRef<Path>) -> bool {
     ["initdb", "pg_ctl", "psql"].iter().all(|name| folder.as_ref().join(name).is_file())
 }
 
+/// The files of a server that has never run. Copying them takes a fifteenth of the time of making them.
+pub struct Template(Cluster);
+
+impl Template {
+    pub fn new() -> Result<Self> {
+        Cluster::create(None).map(Self)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0.folder
+    }
+}
+
 /// One PostgreSQL server.
 pub struct Cluster {
     programs: PathBuf,
@@ -83,6 +99,13 @@ impl Cluster {
 
     /// A running server, for a test that will stop it or change its settings.
     pub fn new() -> Result<Self> {
+        let cluster = Self::create(env::var_os(TEMPLATE_VARIABLE).map(PathBuf::from))?;
+        let log = || fs::read_to_string(cluster.folder.join("log")).unwrap_or_default();
+        cluster.start().with_context(|| format!("it did not start: {}", log()))?;
+        Ok(cluster)
+    }
+
+    fn create(template: Option<PathBuf>) -> Result<Self> {
         let programs = find_programs().context(HOW_TO_INSTALL)?;
         let folder = env::temp_dir().join(random_name("wade-postgres"));
         fs::DirBuilder::new().mode(0o700).create(&folder)?;
@@ -101,13 +124,16 @@ impl Cluster {
         cleaner.process_group(0).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
         cluster.cleaner = Some(cleaner.spawn()?);
 
+        if let Some(template) = template {
+            cluster.password = fs::read_to_string(template.join("password"))?;
+            run(cluster.command("/bin/cp").arg("-a").arg(template.join("data")).arg("."))?;
+            return Ok(cluster);
+        }
         fs::write(cluster.folder.join("password"), &cluster.password)?;
         let options = "--pgdata data --username wade --pwfile password --auth scram-sha-256 \
                        --encoding UTF8 --no-locale --no-sync";
         run(cluster.command("initdb").args(options.split_whitespace()))?;
         cluster.configure(SETTINGS)?;
-        let log = || fs::read_to_string(cluster.folder.join("log")).unwrap_or_default();
-        cluster.start().with_context(|| format!("it did not start: {}", log()))?;
         Ok(cluster)
     }
 
