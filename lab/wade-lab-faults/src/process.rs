@@ -26,6 +26,8 @@ pub struct Usage {
     pub cpu: Duration,
     pub rss_bytes: u64,
     pub peak_rss_bytes: u64,
+    /// What is resident without the mapped files, which all processes of one program share.
+    pub private_bytes: u64,
 }
 
 impl Usage {
@@ -42,13 +44,14 @@ impl Usage {
             cpu: cpu_time(&stat).unwrap_or(self.cpu),
             rss_bytes: memory(&status, "VmRSS:").unwrap_or(0),
             peak_rss_bytes: memory(&status, "VmHWM:").unwrap_or(0).max(self.peak_rss_bytes),
+            private_bytes: memory(&status, "RssAnon:").unwrap_or(0),
         }
     }
 
     /// What two processes used, one after the other.
     pub(crate) fn followed_by(self, next: Self) -> Self {
         let peak_rss_bytes = self.peak_rss_bytes.max(next.peak_rss_bytes);
-        Self { cpu: self.cpu + next.cpu, rss_bytes: next.rss_bytes, peak_rss_bytes }
+        Self { cpu: self.cpu + next.cpu, peak_rss_bytes, ..next }
     }
 }
 

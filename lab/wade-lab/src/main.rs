@@ -3,6 +3,7 @@
 //!
 //! It owns the plan and the clock. It never knows a server's insides, driving each through its command
 //! line and public APIs alone, and it passes no judgement: `wade-lab-check` does, from the history.
+//! It only cuts short a large run that has plainly failed.
 
 mod budget;
 mod cache;
@@ -41,7 +42,7 @@ use self::{
     import::Importer,
     machines::{Disks, Machines, Roster},
     progress::Progress,
-    run::Setup,
+    run::{Ending, PlainFailure, Setup},
     scenario::Scenario,
     site::DataFolder,
 };
@@ -49,6 +50,7 @@ use self::{
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const PROMISE_BROKEN: u8 = 1;
 const COULD_NOT_RUN: u8 = 2;
 
 /// Runs a federation of real servers, breaks it, and checks every promise.
@@ -77,6 +79,9 @@ struct RunArgs {
     /// In place of the scenario's own
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
+    /// Go on with a run of over 50 real servers even after it has plainly failed
+    #[arg(long)]
+    to_the_end: bool,
     #[command(flatten)]
     local: LocalArgs,
     /// The addresses at which the machines reach each other. Start this same command on each
@@ -118,7 +123,7 @@ fn main() -> ExitCode {
     };
     ExitCode::from(outcome.unwrap_or_else(|error| {
         eprintln!("wade-lab: {error:#}");
-        COULD_NOT_RUN
+        if error.is::<PlainFailure>() { PROMISE_BROKEN } else { COULD_NOT_RUN }
     }))
 }
 
@@ -126,13 +131,14 @@ fn run(args: RunArgs) -> Result<u8> {
     let scenario = Scenario::load(&args.scenario, args.seed)?;
     ensure!(args.this < args.machines.len(), "--this counts from 0 among --machines");
     let roster = Roster { addresses: args.machines, this: args.this, port: args.port };
+    let ending = if args.to_the_end { Ending::AsPlanned } else { Ending::AtAPlainFailure };
 
     on_site(args.local, args.out, roster, async |setup| {
         fs::write(setup.out.join("scenario.toml"), &scenario.text)?;
         let mut machines = Machines::gather(&setup.roster).await?;
         let (block, _claim) = site::claim_block(&mut machines).await?;
         let lab = run::set_up(scenario, setup, &mut machines, block).await?;
-        run::conduct(&lab, &mut machines).await?;
+        run::conduct(&lab, &mut machines, ending).await?;
         // Other machines' servers may still be fetching from ours, and the checker needs the memory.
         machines.exchange(()).await?;
         let folders: Vec<_> = lab.nodes.values().map(|node| node.data_dir.clone()).collect();

@@ -63,6 +63,7 @@ pub(crate) struct RoomShape {
     pub(crate) other_state: Option<usize>,
     pub(crate) power_level_edits: Option<usize>,
     pub(crate) peak_per_s: Option<f64>,
+    pub(crate) propagation_ms: Option<u32>,
     pub(crate) messages_per_change: Option<usize>,
     pub(crate) dead_share: Option<f64>,
     pub(crate) rotated_share: Option<f64>,
@@ -174,6 +175,8 @@ pub(crate) struct Load {
     pub(crate) side_room_messages: f64,
     /// How many more clients follow the room on the first founder.
     pub(crate) followers: usize,
+    /// Makes the stand-ins light origins: they stream their events to this many founders, and push to none.
+    pub(crate) gossip_hosts: usize,
 }
 
 /// Cold servers that join together: one alone, or a storm.
@@ -204,6 +207,8 @@ pub(crate) enum Way {
     Residents,
     /// A plain peer, which can be made to misbehave.
     BusiestStandIn,
+    /// The wave's times then count from when that one turns full.
+    PreviousJoiner,
 }
 
 /// Faults of one kind, at times and on servers that the seed decides.
@@ -251,6 +256,7 @@ pub(crate) enum Kind {
     Firewall,
     Stall,
     StallResync,
+    Crawl,
     Truncate,
     OmitState,
     OmitServers,
@@ -377,6 +383,10 @@ impl Scenario {
             "plain founders are among those that are not residents"
         );
         ensure!(
+            load.gossip_hosts + servers.plain_founders <= servers.founders,
+            "gossip hosts are among the founders that are not plain"
+        );
+        ensure!(
             self.raid
                 .is_none_or(|raid| raid.joins > 0 && raid.servers > 0 && servers.residents > 0),
             "a raid needs servers, joins, and a resident to moderate it"
@@ -394,6 +404,10 @@ impl Scenario {
         ensure!(
             joins.iter().all(|wave| wave.joiners > 0 && wave.clumps != Some(0)),
             "a wave of joins needs at least one joiner and one clump"
+        );
+        ensure!(
+            joins.first().is_none_or(|wave| wave.through != Way::PreviousJoiner),
+            "the first joiner has no previous one to join through"
         );
 
         ensure!(

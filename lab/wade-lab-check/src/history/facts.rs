@@ -206,7 +206,7 @@ pub enum FaultKind {
     Slow {
         how: String,
     },
-    /// The servers stalled, truncated or spoiled all their exchanges, and were as good as down.
+    /// The servers stalled, delayed, truncated or spoiled all their exchanges, and were as good as down.
     Misbehave {
         how: String,
     },
@@ -262,6 +262,8 @@ pub struct Usage {
     pub runnable_us: u64,
     /// The process's high-water mark, so that no peak falls between samples.
     pub peak_rss_bytes: u64,
+    /// Its memory at this moment, without the mapped pages of the program.
+    pub private_bytes: Option<u64>,
     /// Federation traffic, where the links count it.
     pub sent_bytes: Option<u64>,
     pub received_bytes: Option<u64>,

@@ -38,6 +38,8 @@ pub struct Cost {
     pub role: Role,
     pub cpu_s: f64,
     pub peak_rss_mib: f64,
+    /// Without the program's mapped pages. It is the largest sample, since the kernel keeps no mark of it.
+    pub peak_private_mib: Option<f64>,
     pub sent_mb: Option<f64>,
     pub received_mb: Option<f64>,
     pub peak_uplink_mbit: Option<f64>,
@@ -61,12 +63,14 @@ pub(super) fn cost(case: &Case, samples: &[&Usage], span: Range<Time>) -> Option
     let samples = samples.get(first..samples.len().min(last + 1))?;
     let [_, .., Usage { server, disk_bytes, .. }] = samples else { return None };
     let total = |totals: &[(Time, u64)]| totals.last().map(|&(_, total)| total as f64 / 1e6);
+    let mib = |bytes: u64| bytes as f64 / f64::from(1 << 20);
     let sent = Usage::totals(samples, |usage| usage.sent_bytes);
     Some(Cost {
         server: server.clone(),
         role: Role::of(server, case),
         cpu_s: total(&Usage::totals(samples, |usage| Some(usage.cpu_us)))?,
-        peak_rss_mib: samples.iter().map(|it| it.peak_rss_bytes).max()? as f64 / f64::from(1 << 20),
+        peak_rss_mib: mib(samples.iter().map(|it| it.peak_rss_bytes).max()?),
+        peak_private_mib: samples.iter().filter_map(|it| it.private_bytes).max().map(mib),
         sent_mb: total(&sent),
         received_mb: total(&Usage::totals(samples, |usage| usage.received_bytes)),
         peak_uplink_mbit: peak_mbit(&sent),

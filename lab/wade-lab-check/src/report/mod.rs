@@ -97,6 +97,7 @@ pub struct Report {
     pub catch_up: Option<CatchUp>,
     pub cpu_us_per_delivery: Option<f64>,
     pub peak_rss_mib: Option<f64>,
+    pub peak_private_mib: Option<f64>,
     pub peak_uplink_mbit: Option<f64>,
     pub resident_upload_mb: Option<f64>,
     pub resident_sends: Option<Hospitality>,
@@ -218,6 +219,7 @@ impl Report {
             catch_up: measured.catch_up.clone(),
             cpu_us_per_delivery: cpu_us_per_delivery(case, &servers),
             peak_rss_mib: worst(|cost| Some(cost.peak_rss_mib)),
+            peak_private_mib: worst(|cost| cost.peak_private_mib),
             peak_uplink_mbit: worst(|cost| cost.peak_uplink_mbit),
             resident_upload_mb: history
                 .uploads
@@ -303,6 +305,12 @@ impl Report {
             figure("Messages", self.messages_per_s, "/s", &failed),
             figure("CPU per delivery", self.cpu_us_per_delivery, "µs", "over all real servers"),
             figure("Peak memory", self.peak_rss_mib, "MiB", "of the worst server"),
+            figure(
+                "Private memory",
+                self.peak_private_mib,
+                "MiB",
+                "the same, without the program's pages",
+            ),
             figure("Peak uplink", self.peak_uplink_mbit, "Mbit/s", "worst server, over 10 s"),
             figure("Resident upload", self.resident_upload_mb, "MB", "by the busier resident"),
             hospitality,

@@ -9,9 +9,10 @@ use super::{Cost, JoinFigures, units};
 /// A figure's name, its unit, and where to find it.
 pub(super) type Column<T> = (&'static str, &'static str, fn(&T) -> Option<f64>);
 
-pub(super) const COSTS: [Column<Cost>; 6] = [
+pub(super) const COSTS: [Column<Cost>; 7] = [
     ("CPU", "s", |cost| Some(cost.cpu_s)),
     ("Peak memory", "MiB", |cost| Some(cost.peak_rss_mib)),
+    ("Private", "MiB", |cost| cost.peak_private_mib),
     ("Sent", "MB", |cost| cost.sent_mb),
     ("Received", "MB", |cost| cost.received_mb),
     ("Uplink", "Mbit/s", |cost| cost.peak_uplink_mbit),

@@ -17,6 +17,7 @@ fn what_was_not_measured_is_null() {
     for key in [
         "cpu_us_per_delivery",
         "peak_rss_mib",
+        "peak_private_mib",
         "peak_uplink_mbit",
         "resident_upload_mb",
         "failover_s",
@@ -99,6 +100,7 @@ fn costs_add_up_across_a_restart() {
             at: ms(s * 1000),
             cpu_us: cpu_s * 1_000_000,
             peak_rss_bytes: cpu_s << 20,
+            private_bytes: Some(cpu_s << 19),
             sent_bytes: Some(sent_mb * 1_000_000),
             received_bytes: None,
             disk_bytes: None,
@@ -112,6 +114,7 @@ fn costs_add_up_across_a_restart() {
         (report.peak_rss_mib, report.peak_uplink_mbit.map(f64::round)),
         (Some(7.0), Some(40.0))
     );
+    assert_eq!(report.peak_private_mib, Some(3.5));
 }
 
 #[test]

@@ -184,6 +184,7 @@ impl Network {
                 cpu: sum.cpu + relay.cpu,
                 rss_bytes: sum.rss_bytes + relay.rss_bytes,
                 peak_rss_bytes: sum.peak_rss_bytes + relay.peak_rss_bytes,
+                private_bytes: sum.private_bytes + relay.private_bytes,
             }
         })
     }

@@ -58,6 +58,7 @@ async fn usage_adds_up_across_restarts() {
     let usage = subject.server.sample().unwrap();
     assert!(usage.cpu >= Duration::from_millis(200), "{usage:?}");
     assert!(usage.rss_bytes < 64 << 20 && usage.peak_rss_bytes > 64 << 20, "{usage:?}");
+    assert!((1..usage.rss_bytes).contains(&usage.private_bytes), "{usage:?}");
 }
 
 #[tokio::test]

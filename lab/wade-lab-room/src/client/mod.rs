@@ -133,6 +133,19 @@ impl FederationClient {
         timeout(TIMEOUT, exchange).await.unwrap_or(Err(CallError::Timeout))
     }
 
+    /// Makes a request whose answer goes on for as long as the peer likes, and reads that away.
+    pub(crate) async fn listen(
+        &self,
+        from: &Caller,
+        to: &ServerName,
+        call: Call<'_>,
+    ) -> Result<(), CallError> {
+        let mut connection = self.connect(&from.name, to).await?;
+        let mut body = connection.send_request(signed(from, to, call)?).await?.into_body();
+        while body.frame().await.transpose()?.is_some() {}
+        Ok(())
+    }
+
     /// The website is the server's own listener, called on a connection of its own.
     async fn ask_website(&self, from: &Caller, to: &ServerName) -> Result<(), CallError> {
         let request = Request::get("/.well-known/matrix/server").header(header::HOST, to.as_str());

@@ -31,6 +31,7 @@ pub(super) struct Audience {
     real: BTreeMap<OwnedServerName, Position>,
     played_or_dead: HashSet<OwnedServerName>,
     other_shards: Vec<OwnedServerName>,
+    is_light: bool,
 }
 
 impl Audience {
@@ -48,6 +49,7 @@ impl Audience {
             real: real.iter().map(|server| (server.name.clone(), Position::default())).collect(),
             played_or_dead: others.iter().map(|server| server.name.clone()).collect(),
             other_shards: other_shards.map(|server| server.name.clone()).collect(),
+            is_light: !layout.gossip_hosts.is_empty(),
         }
     }
 
@@ -78,7 +80,7 @@ impl Audience {
 
     /// As among plain servers, a newcomer gets only the events that descend from its join.
     pub(super) fn of(&self, ancestry: &Ancestry) -> Vec<Destination> {
-        let real = self.real.iter().filter(|&(_, &join)| ancestry.contains(join));
+        let real = self.real.iter().filter(|&(_, &join)| !self.is_light && ancestry.contains(join));
         let real = real.map(|(name, _)| Destination::Real(name.clone()));
         real.chain(self.other_shards.iter().cloned().map(Destination::Shard)).collect()
     }

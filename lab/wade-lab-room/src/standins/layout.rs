@@ -19,6 +19,9 @@ pub struct Layout {
     /// A stand-in's own calls come from the address at which it is dialled.
     pub addresses: BTreeMap<OwnedServerName, SocketAddr>,
     pub discovery: Discovery,
+    /// Real servers to which the stand-ins' events are streamed, for gossip to spread them.
+    /// With none, each event is pushed to every real server.
+    pub gossip_hosts: Vec<OwnedServerName>,
 }
 
 impl Layout {
@@ -31,7 +34,12 @@ impl Layout {
         for ((name, listen), shard) in servers.into_iter().zip((0..shards).cycle()) {
             dealt[shard].insert(name, listen);
         }
-        Self { shards: dealt, addresses: BTreeMap::new(), discovery: Discovery::default() }
+        Self {
+            shards: dealt,
+            addresses: BTreeMap::new(),
+            discovery: Discovery::default(),
+            gossip_hosts: Vec::new(),
+        }
     }
 
     pub(super) fn servers(&self) -> impl Iterator<Item = &OwnedServerName> {

@@ -2,9 +2,12 @@
 //!
 //! Stand-ins misbehave only towards real servers, so that the shards stay in step.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -19,6 +22,8 @@ use crate::graph::{Graph, Index, Membership};
 pub enum Misbehaviour {
     /// Reads requests, and answers them only once this ends.
     Stall(Scope),
+    /// Takes up each request only after a while, drawn anew each time, of up to this long.
+    Crawl(Duration),
     /// Breaks the connection halfway through each answer.
     Truncate(Scope),
     /// Leaves this many memberships out of the full state: the newest bans first, then the newest
@@ -86,6 +91,20 @@ impl Conduct {
             let mut habits = self.0.subscribe();
             let ended = habits.wait_for(|habits| !habits.iter().any(|it| stalls(&it.how))).await;
             ended.expect("we hold the sender");
+        }
+    }
+
+    pub(super) async fn crawl(&self) {
+        let mut longest = Duration::ZERO;
+        let crawls = self.apply(|how| match *how {
+            Misbehaviour::Crawl(up_to) => {
+                longest = longest.max(up_to);
+                true
+            }
+            _ => false,
+        });
+        if crawls {
+            tokio::time::sleep(longest.mul_f64(rand::random())).await;
         }
     }
 

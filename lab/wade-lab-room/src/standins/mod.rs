@@ -12,6 +12,7 @@ mod holes;
 mod intake;
 mod keyring;
 mod layout;
+mod light_origins;
 mod listener;
 mod misbehaviour;
 mod outbox;
@@ -41,6 +42,7 @@ use self::{
     api::Api,
     intake::Intake,
     keyring::Keyring,
+    light_origins::LightOrigins,
     misbehaviour::Conduct,
     outbox::Outbox,
     replica::Replica,
@@ -129,14 +131,16 @@ impl StandIns {
         let client = Arc::new(client.with_discovery(layout.discovery.clone()));
         let replica = Arc::new(RwLock::new(Replica::new(room, layout, shard, counter.clone())));
         let keyring = Arc::new(Keyring::new(room, layout, client.clone()));
-        let outbox = Arc::new(Outbox::new(client.clone(), recorder.clone(), counter.clone()));
+        let light_origins = LightOrigins::new(&layout.gossip_hosts, counter.clone());
+        let outbox =
+            Arc::new(Outbox::new(client.clone(), light_origins, recorder.clone(), counter.clone()));
         let intake = Arc::new(Intake {
             verified: Cache::new(intake::REMEMBERED),
             arrears: Default::default(),
             stand_ins: layout.servers().cloned().collect(),
             replica: replica.clone(),
             keyring: keyring.clone(),
-            client,
+            client: client.clone(),
             recorder: recorder.clone(),
             counter: counter.clone(),
         });
@@ -172,6 +176,10 @@ impl StandIns {
                     living.insert(name.clone(), stand_in);
                 }
             }
+        }
+
+        if let Some(guest) = living.values().min_by_key(|it| it.rank.0) {
+            outbox.light_origins.visit(guest, room.id(), &client);
         }
 
         let (traffic, orders) = watch::channel(Traffic::SILENCE);

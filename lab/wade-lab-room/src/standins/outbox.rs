@@ -17,7 +17,9 @@ use serde_json::value::{RawValue, to_raw_value};
 use tokio::time::sleep;
 use wade_lab_check::history::{Push, Recorder};
 
-use super::{StandIn, audience::Destination, now, short, tally::Counter};
+use super::{
+    StandIn, audience::Destination, light_origins::LightOrigins, now, short, tally::Counter,
+};
 use crate::{Call, FederationClient, pdu::Id, server::Rank};
 
 const MAX_PDUS: usize = 50;
@@ -36,6 +38,7 @@ type Lanes = HashMap<(Rank, Destination), VecDeque<Arc<Outgoing>>>;
 pub(super) struct Outbox {
     /// A lane is here for exactly as long as a task is emptying it.
     lanes: Mutex<Lanes>,
+    pub(super) light_origins: LightOrigins,
     backlog: AtomicU64,
     next_transaction: AtomicU64,
     client: Arc<FederationClient>,
@@ -56,10 +59,15 @@ struct Verdict {
 }
 
 impl Outbox {
-    pub(super) fn new(client: Arc<FederationClient>, recorder: Recorder, counter: Counter) -> Self {
+    pub(super) fn new(
+        client: Arc<FederationClient>,
+        light_origins: LightOrigins,
+        recorder: Recorder,
+        counter: Counter,
+    ) -> Self {
         let (lanes, backlog) = Default::default();
         let next_transaction = AtomicU64::new(now().as_micros() as u64);
-        Self { lanes, backlog, next_transaction, client, recorder, counter }
+        Self { lanes, light_origins, backlog, next_transaction, client, recorder, counter }
     }
 
     pub(super) fn backlog(&self) -> u64 {
@@ -72,6 +80,7 @@ impl Outbox {
         from: &Arc<StandIn>,
         to: Vec<Destination>,
     ) {
+        self.light_origins.write(&event.pdu);
         let event = Arc::new(event);
         let (mut lanes, mut opened) = (self.lanes.lock(), Vec::new());
         for destination in to {

@@ -1,7 +1,8 @@
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use ruma::{OwnedEventId, OwnedServerName, RoomVersionId};
 use serde_json::json;
+use tokio::time::timeout;
 use wade_lab_room::{Call, CallError, Fate, Misbehaviour, Mischief, Scope, StandIns};
 
 use crate::{
@@ -52,6 +53,22 @@ async fn a_stall_holds_the_state_back_until_it_ends_and_lets_joins_through() {
         _ = &mut asking => panic!("it answered during the stall"),
     }
     assert!(!asking.await.is_empty());
+}
+
+#[tokio::test]
+async fn a_crawling_server_answers_rightly_in_the_end() {
+    let joined = Joined::new().await;
+    let truth = joined.state_ids().await;
+    let crawl = joined.misbehave(Misbehaviour::Crawl(Duration::from_millis(200)));
+    assert_eq!((joined.state_ids().await, crawl.times()), (truth, 1));
+
+    let for_ages = joined.misbehave(Misbehaviour::Crawl(Duration::from_hours(1_000_000)));
+    let mut asking = Box::pin(joined.state_ids());
+    tokio::select! {
+        () = until(|| for_ages.times() == 1) => {}
+        _ = &mut asking => panic!("it answered at once"),
+    }
+    assert!(timeout(Duration::from_millis(300), asking).await.is_err());
 }
 
 #[tokio::test]

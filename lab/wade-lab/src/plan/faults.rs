@@ -12,6 +12,8 @@ use crate::scenario::{Faults, Kind, RaidShape, Scenario, Surge, Victims, Way};
 
 /// How many memberships a lying peer leaves out or serves stale.
 const LIES: usize = 3;
+/// Some answers come within each of a server's shorter timeouts, and some after it.
+const LONGEST_CRAWL: Duration = Duration::from_secs(15);
 const LONGEST_SKEW_MS: i64 = 30 * 60 * 1000;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -200,6 +202,7 @@ fn blows(faults: &Faults, at: Duration, cast: &Cast, rng: &mut impl Rng) -> Resu
         }
         Kind::Stall => misbehave(Misbehaviour::Stall(Scope::Everything)),
         Kind::StallResync => misbehave(Misbehaviour::Stall(Scope::State)),
+        Kind::Crawl => misbehave(Misbehaviour::Crawl(LONGEST_CRAWL)),
         Kind::Truncate => misbehave(Misbehaviour::Truncate(Scope::Everything)),
         Kind::OmitState => misbehave(Misbehaviour::OmitState(LIES)),
         Kind::StaleState => misbehave(Misbehaviour::StaleState(LIES)),

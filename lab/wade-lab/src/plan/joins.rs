@@ -20,7 +20,9 @@ pub(crate) struct PlannedJoin {
     pub(crate) joiner: HostId,
     /// Its place among the scenario's waves, unless it comes back from a fault.
     pub(crate) wave: Option<usize>,
+    /// From the start of the load, or from when the joiner that it `follows` turns full.
     pub(crate) at: Duration,
+    pub(crate) follows: Option<HostId>,
     /// The residents, in the order that this joiner names them.
     pub(crate) via: Vec<HostId>,
     /// The non-resident that its first message must reach.
@@ -41,12 +43,17 @@ impl PlannedJoin {
         let mut via: Vec<_> = match way {
             Way::Residents => ids(Role::Resident).collect(),
             Way::BusiestStandIn => ids(Role::StandIn).take(1).collect(),
+            Way::PreviousJoiner => {
+                ids(Role::Joiner).filter(|&id| id < joiner).last().into_iter().collect()
+            }
         };
         let first = joiner.0 % via.len().max(1);
         via.rotate_left(first);
         let others = ids(Role::Founder).chain(ids(Role::StandIn));
         let witnesses: Vec<_> = others.filter(|id| !via.contains(id)).collect();
-        Self { joiner, wave, at, via, witness: witnesses.choose(rng).copied(), leaves_after: None }
+        let follows = via.first().copied().filter(|_| way == Way::PreviousJoiner);
+        let witness = witnesses.choose(rng).copied();
+        Self { joiner, wave, at, follows, via, witness, leaves_after: None }
     }
 }
 

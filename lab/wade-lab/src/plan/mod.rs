@@ -81,6 +81,7 @@ fn reshape(spec: RoomSpec, room: &RoomShape) -> RoomSpec {
         other_state,
         power_level_edits,
         messages_per_s: room.peak_per_s.unwrap_or(spec.messages_per_s),
+        propagation_ms: room.propagation_ms.unwrap_or(spec.propagation_ms),
         messages_per_change: room.messages_per_change.unwrap_or(spec.messages_per_change),
         dead_share: room.dead_share.unwrap_or(spec.dead_share),
         silent_share: room.dead_share.map_or(spec.silent_share, |_| 0.5),

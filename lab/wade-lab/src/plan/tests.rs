@@ -1,6 +1,7 @@
 use std::{collections::HashSet, fs, path::Path, time::Duration};
 
 use super::*;
+use crate::scenario::Way;
 
 fn scenario(name: &str) -> Scenario {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
@@ -52,6 +53,21 @@ fn a_storm_comes_in_clumps_within_a_minute_through_both_residents() {
     assert_eq!(joins.iter().filter(|join| join.via[0] == joins[0].via[0]).count(), 25);
     for join in &joins {
         assert!(matches!(cast[join.witness.unwrap()].role, Role::Founder | Role::StandIn));
+    }
+}
+
+#[test]
+fn from_hand_to_hand_each_joiner_names_only_the_one_before_it_and_waits_for_that() {
+    let mut scenario = scenario("hand-to-hand");
+    scenario.room.scale = None;
+    let Plan { joins, scenario, .. } = plan(scenario, 1);
+
+    let is_handed_on =
+        |join: &PlannedJoin| scenario.joins[join.wave.unwrap()].through == Way::PreviousJoiner;
+    assert!(joins.iter().any(is_handed_on));
+    for [before, join] in joins.array_windows() {
+        assert_eq!(join.follows, is_handed_on(join).then_some(before.joiner));
+        assert_eq!(join.via == [before.joiner], is_handed_on(join));
     }
 }
 

@@ -169,6 +169,7 @@ async fn lossy_link(lab: &Lab, host: HostId, lasting: Duration) -> Fault {
 async fn misbehave(lab: &Lab, hosts: &[HostId], how: &Misbehaviour, lasting: Duration) -> Fault {
     let name = match how {
         Misbehaviour::Stall(_) => "stalling",
+        Misbehaviour::Crawl(_) => "crawling",
         Misbehaviour::Truncate(_) => "truncated answers",
         Misbehaviour::OmitState(_) => "omitted state",
         Misbehaviour::OmitServers(_) => "omitted servers",
@@ -177,6 +178,7 @@ async fn misbehave(lab: &Lab, hosts: &[HostId], how: &Misbehaviour, lasting: Dur
     };
     let kind = match how {
         Misbehaviour::Stall(Scope::Everything)
+        | Misbehaviour::Crawl(_)
         | Misbehaviour::Truncate(Scope::Everything)
         | Misbehaviour::BadSignatures => FaultKind::Misbehave { how: name.into() },
         _ => FaultKind::Mislead { how: name.into() },

@@ -1,6 +1,8 @@
-//! The joins' main figures, told as soon as the load ends. The checker works them out again, and alone judges them.
+//! The joins' main figures, told as soon as the load ends or the run is stopped.
+//! The checker works them out again, and alone judges them.
 
 use std::{
+    array,
     collections::{BTreeMap, HashMap},
     time::Duration,
 };
@@ -32,9 +34,18 @@ struct Steps {
     witness: Option<String>,
     returned: Option<Time>,
     first_message: Option<Id>,
+    heard: Option<Time>,
     history: Option<Time>,
     full: Option<Time>,
     peak_rss_bytes: u64,
+}
+
+impl Steps {
+    fn figures(&self) -> [Option<f64>; 5] {
+        let [returned, heard, history, full] = [self.returned, self.heard, self.history, self.full]
+            .map(|at| Some(at?.since(self.due).as_secs_f64()));
+        [returned, heard, history, full, Some((self.peak_rss_bytes >> 20) as f64)]
+    }
 }
 
 impl JoinFigures {
@@ -86,39 +97,109 @@ impl JoinFigures {
         }
     }
 
+    fn joins(&self) -> Vec<(String, Steps)> {
+        self.0.lock().joins.clone().into_iter().collect()
+    }
+
     fn heard(&self, join: &Steps) -> Option<Time> {
         self.0.lock().heard.get(join.witness.as_ref()?)?.get(&join.first_message?).copied()
     }
 }
 
-/// Has the leader print the figures of every machine's joins.
-pub(super) async fn tell(lab: &Lab, machines: &mut Machines) -> Result<()> {
-    let ours = Vec::from_iter(lab.join_figures.0.lock().joins.values().cloned());
-    let joins = machines.exchange(ours).await?.concat();
-    let ours = Vec::from_iter(joins.iter().map(|join| lab.join_figures.heard(join)));
-    let heard = machines.exchange(ours).await?;
-    if !lab.leads() || joins.is_empty() {
-        return Ok(());
+/// Prints the figures once: those of all machines when it is told to, or else, if the run is
+/// stopped or fails before that, this machine's when it is dropped.
+pub(super) struct Teller<'l> {
+    lab: &'l Lab,
+    has_told: bool,
+}
+
+impl<'l> Teller<'l> {
+    pub(super) fn new(lab: &'l Lab) -> Self {
+        Self { lab, has_told: false }
     }
-    let took = |step: &dyn Fn(usize) -> Option<Time>| {
-        let each = (0..joins.len()).filter_map(|at| Some(step(at)?.since(joins[at].due)));
-        Vec::from_iter(each.map(|took| took.as_secs_f64()))
+
+    /// The leader prints them.
+    pub(super) async fn tell(mut self, machines: &mut Machines) -> Result<()> {
+        let figures = &self.lab.join_figures;
+        let mut joins = machines.exchange(figures.joins()).await?.concat();
+        let ours = Vec::from_iter(joins.iter().map(|(_, join)| figures.heard(join)));
+        let heard = machines.exchange(ours).await?;
+        for (at, (_, join)) in joins.iter_mut().enumerate() {
+            join.heard = heard.iter().find_map(|machine| machine[at]);
+        }
+        self.has_told = true;
+        if self.lab.leads() {
+            self.print(joins);
+        }
+        Ok(())
+    }
+
+    fn print(&self, joins: Vec<(String, Steps)>) {
+        table(joins).iter().for_each(|line| self.lab.progress.say(line));
+    }
+}
+
+impl Drop for Teller<'_> {
+    fn drop(&mut self) {
+        if !self.has_told {
+            let mut joins = self.lab.join_figures.joins();
+            joins.iter_mut().for_each(|(_, join)| join.heard = self.lab.join_figures.heard(join));
+            self.print(joins);
+        }
+    }
+}
+
+/// A line for each join, and the median and the worst of those that got so far.
+fn table(mut joins: Vec<(String, Steps)>) -> Vec<String> {
+    if joins.is_empty() {
+        return Vec::new();
+    }
+    joins.sort_by_key(|(_, join)| join.due);
+    let is_late = |join: &Steps| join.heard.is_some_and(|at| at.since(join.due) > TO_SPEAK);
+    let late = joins.iter().filter(|(_, join)| is_late(join)).count();
+    let partial = joins.iter().filter(|(_, join)| join.full.is_none()).count();
+    let line = |name: &str, cells: [String; 5]| {
+        format!("  {name:<28}{}", cells.map(|cell| format!("{cell:>14}")).concat())
     };
-    let heard = took(&|at| heard.iter().find_map(|machine| machine[at]));
-    let late = heard.iter().filter(|&&took| took > TO_SPEAK.as_secs_f64()).count();
-    lab.progress.say(&format!("{} joins, {late} heard after over {TO_SPEAK:?}:", joins.len()));
-    for (what, mut values) in [
-        ("returned, s", took(&|at| joins[at].returned)),
-        ("heard, s", heard),
-        ("history, s", took(&|at| joins[at].history)),
-        ("full state, s", took(&|at| joins[at].full)),
-        ("memory, MiB", joins.iter().map(|it| (it.peak_rss_bytes >> 20) as f64).collect()),
-    ] {
-        values.sort_by(f64::total_cmp);
-        let spread = values
-            .last()
-            .map(|worst| format!("median {:>7.2}, worst {worst:>7.2}, ", values[values.len() / 2]));
-        lab.progress.say(&format!("  {what:<14}{}of {}", spread.unwrap_or_default(), values.len()));
+    let row = |name: &str, figures: [Option<f64>; 5]| {
+        line(name, figures.map(|it| it.map_or("-".into(), |figure| format!("{figure:.2}"))))
+    };
+    let rank = |place: fn(usize) -> usize| {
+        array::from_fn(|column| {
+            let mut all = Vec::from_iter(joins.iter().filter_map(|(_, it)| it.figures()[column]));
+            all.sort_by(f64::total_cmp);
+            all.get(place(all.len())).copied()
+        })
+    };
+    let headings = ["returned, s", "heard, s", "history, s", "full state, s", "memory, MiB"];
+    let count = joins.len();
+    let mut lines = vec![
+        format!(
+            "{count} joins, {late} heard after over {TO_SPEAK:?}, {partial} without full state:"
+        ),
+        line("", headings.map(String::from)),
+    ];
+    lines.extend(joins.iter().map(|(server, join)| row(server, join.figures())));
+    lines.push(row("median", rank(|count| count / 2)));
+    lines.push(row("worst", rank(|count| count.saturating_sub(1))));
+    lines
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_join_that_never_turned_full_has_its_line_and_is_counted() {
+        let at = |ms| Some(Time(0) + Duration::from_millis(ms));
+        let stuck = Steps { returned: at(900), heard: at(3500), ..Steps::default() };
+        let done = Steps { returned: at(1100), full: at(20_000), ..Steps::default() };
+
+        let lines = table(vec![("stuck".into(), stuck), ("done".into(), done)]);
+
+        let words = |at: usize| Vec::from_iter(lines[at].split_whitespace()).join(" ");
+        assert_eq!(lines[0], "2 joins, 1 heard after over 3s, 1 without full state:");
+        assert_eq!(words(2), "stuck 0.90 3.50 - - 0.00");
+        assert_eq!(words(5), "worst 1.10 3.50 - 20.00 0.00");
     }
-    Ok(())
 }

@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, time::Duration};
 use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 use wade_lab_check::history::{Answer, Join, Members, Probe, Question, Time};
 use wade_lab_faults::HostId;
 
@@ -47,35 +50,54 @@ pub(crate) struct Arrival {
     pub(crate) step: Step,
     /// When its join returned.
     pub(crate) joined: Option<Time>,
+    /// When its lazy-loading client was first told that the state is full.
+    pub(crate) turned_full: Option<Time>,
 }
 
 #[derive(Default)]
-pub(crate) struct Arrivals(Mutex<BTreeMap<HostId, Arrival>>);
+pub(crate) struct Arrivals {
+    here: Mutex<BTreeMap<HostId, Arrival>>,
+    /// Those of all machines, as of when these last compared notes.
+    pub(super) everywhere: watch::Sender<BTreeMap<HostId, Arrival>>,
+}
 
 impl Arrivals {
     pub(super) fn all(&self) -> Vec<(HostId, Arrival)> {
-        self.0.lock().clone().into_iter().collect()
+        self.here.lock().clone().into_iter().collect()
     }
 
     pub(super) fn has_spoken(&self, joiner: HostId) -> bool {
-        self.0.lock().get(&joiner).is_some_and(|it| matches!(it.step, Step::Spoke | Step::Full))
+        self.here.lock().get(&joiner).is_some_and(|it| matches!(it.step, Step::Spoke | Step::Full))
     }
 
     pub(super) fn expect(&self, join: &PlannedJoin) {
-        let arrival = Arrival { wave: join.wave, step: Step::Cold, joined: None };
-        self.0.lock().insert(join.joiner, arrival);
+        let arrival =
+            Arrival { wave: join.wave, step: Step::Cold, joined: None, turned_full: None };
+        self.here.lock().insert(join.joiner, arrival);
     }
 
     fn advance(&self, joiner: HostId, step: Step, now: Time) {
-        self.0.lock().entry(joiner).and_modify(|arrival| {
+        self.here.lock().entry(joiner).and_modify(|arrival| {
             arrival.step = arrival.step.max(step);
             arrival.joined = arrival.joined.or((step == Step::Joined).then_some(now));
         });
     }
+
+    fn note_full_state(&self, joiner: HostId, now: Time) {
+        self.here.lock().entry(joiner).and_modify(|it| _ = it.turned_full.get_or_insert(now));
+    }
+
+    /// When a joiner on any machine turns full, unless it gives up.
+    async fn turns_full(&self, joiner: HostId) -> Option<Time> {
+        let has_ended = |it: &Arrival| it.turned_full.is_some() || it.step == Step::GaveUp;
+        let mut everywhere = self.everywhere.subscribe();
+        let all = everywhere.wait_for(|all| all.get(&joiner).is_some_and(has_ended)).await;
+        all.ok()?[&joiner].turned_full
+    }
 }
 
-/// Opens the user's clients now, and joins when it is `due`.
-pub(super) async fn arrive(lab: &Lab, node: &Node, plan: &PlannedJoin, due: Time) {
+/// Opens the user's clients now, and joins when it is `due`, or when the joiner that it follows is ready.
+pub(super) async fn arrive(lab: &Lab, node: &Node, plan: &PlannedJoin, mut due: Time) {
     let mut sights = vec![lab.observers.follow(node, Members::Lazy)];
     if lab.room_is_small() || plan.joiner.0 % EAGER_EVERY == EAGER_EVERY - 1 {
         sights.push(lab.observers.follow(node, Members::All));
@@ -84,6 +106,10 @@ pub(super) async fn arrive(lab: &Lab, node: &Node, plan: &PlannedJoin, due: Time
     if lab.plan.scenario.aims.history_within_ms.is_some() {
         let first = node.first_user().follow(None, Duration::ZERO).await;
         chat_client = Some(first.ok().map(|answer| answer.next_batch));
+    }
+    if let Some(previous) = plan.follows {
+        let full = lab.arrivals.turns_full(previous).await;
+        due = full.map_or(Time(0), |full| full + plan.at).max(lab.recorder.now());
     }
     lab.sleep_until(due).await;
 
@@ -100,6 +126,7 @@ pub(super) async fn arrive(lab: &Lab, node: &Node, plan: &PlannedJoin, due: Time
         let full = async {
             for sight in &mut sights {
                 sight.wait_for(|&sight| sight == Sight::Full).await.ok()?;
+                lab.arrivals.note_full_state(plan.joiner, lab.recorder.now());
             }
             Some(())
         };

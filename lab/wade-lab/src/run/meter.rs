@@ -42,6 +42,7 @@ pub(super) async fn sample(lab: Arc<Lab>) {
                 cpu_us: used.cpu.as_micros() as u64,
                 runnable_us: starvation.total.as_micros() as u64,
                 peak_rss_bytes: used.peak_rss_bytes,
+                private_bytes: Some(used.private_bytes),
                 sent_bytes: Some(traffic.sent_bytes),
                 received_bytes: Some(traffic.received_bytes),
                 disk_bytes: Some(folder_bytes(&node.data_dir)),
@@ -53,6 +54,7 @@ pub(super) async fn sample(lab: Arc<Lab>) {
             };
             if mourned.insert(host) {
                 lab.progress.warn(format!("{} {death}: see {}", node.name(), node.log.display()));
+                lab.deaths.lock().push(format!("{} {death}", node.name()));
             }
         }
     }

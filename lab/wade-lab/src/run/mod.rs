@@ -15,6 +15,7 @@ mod meter;
 mod name_server;
 mod observers;
 mod peer;
+mod plain_failure;
 mod retention;
 mod retry;
 mod setup;
@@ -27,16 +28,20 @@ mod upsets;
 use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use wade_lab_check::history::{Phase, Recorder, Stage, Time};
 use wade_lab_faults::{HostId, Machine, Network};
 use wade_lab_room::StandIns;
 
-pub(crate) use self::setup::{Setup, set_up};
 use self::{
     crowd::Crowd, join_figures::JoinFigures, joiner::Arrivals, ledger::Ledger, load::Sender,
     observers::Observers, peer::Peer, side_room::SideRoom,
+};
+pub(crate) use self::{
+    plain_failure::PlainFailure,
+    setup::{Setup, set_up},
 };
 use crate::{
     machines::Machines, node::Node, plan::Plan, progress::Progress, replicated::Replicated,
@@ -60,12 +65,21 @@ pub(crate) struct Lab {
     observers: Observers,
     sender: Sender,
     arrivals: Arrivals,
+    /// How each server here has died that no fault killed.
+    deaths: Mutex<Vec<String>>,
     load_over: CancellationToken,
     progress: Progress,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Ending {
+    AsPlanned,
+    /// Or sooner, with a [`PlainFailure`].
+    AtAPlainFailure,
+}
+
 /// Plays the scenario. Afterwards the history is complete, and the servers are still up.
-pub(crate) async fn conduct(lab: &Arc<Lab>, machines: &mut Machines) -> Result<()> {
+pub(crate) async fn conduct(lab: &Arc<Lab>, machines: &mut Machines, ending: Ending) -> Result<()> {
     facts::record_cast(lab, machines);
     let mut background = JoinSet::new();
     background.spawn(meter::sample(lab.clone()));
@@ -74,9 +88,14 @@ pub(crate) async fn conduct(lab: &Arc<Lab>, machines: &mut Machines) -> Result<(
     let crowd = Crowd::gather(lab).await?;
     let side_room = SideRoom::open(lab, machines).await?.play(lab);
     let overhead = meter::Overhead::begin(lab);
-    let senders = stages::load(lab, machines).await?;
+    let teller = join_figures::Teller::new(lab);
+    let load = stages::load(lab, machines, ending).await;
     let overhead = overhead.end(lab);
-    join_figures::tell(lab, machines).await?;
+    // Every machine finds a plain failure at the same step, so they can still compare notes.
+    if load.as_ref().err().is_none_or(anyhow::Error::is::<PlainFailure>) {
+        teller.tell(machines).await?;
+    }
+    let senders = load?;
     let unseen = stages::settle(lab, machines, senders).await?;
     untold::record(lab).await;
 
@@ -96,7 +115,7 @@ pub(crate) async fn conduct(lab: &Arc<Lab>, machines: &mut Machines) -> Result<(
 
 /// Plays the scenario for its timings alone. Without an audit, its history cannot be judged.
 pub(crate) async fn rehearse(lab: &Arc<Lab>, machines: &mut Machines) -> Result<()> {
-    let senders = stages::load(lab, machines).await?;
+    let senders = stages::load(lab, machines, Ending::AsPlanned).await?;
     stages::settle(lab, machines, senders).await?;
     lab.observers.dismiss_all();
     Ok(lab.recorder.finish()?)

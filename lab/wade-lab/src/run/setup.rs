@@ -119,7 +119,7 @@ pub(crate) async fn set_up(
     let mut network = start_network(&plan, &setup.roster, &machine).await?;
     let look_up = plan.scenario.servers.link_of(Role::StandIn).round_trip;
     name_server::start(&plan.cast, look_up).await?;
-    let layout = layout(&plan.cast, &setup.roster, look_up);
+    let layout = layout(&plan, &setup.roster, look_up);
     let stand_ins = {
         let _threads = stand_ins_runtime()?.enter();
         let sockets = Arc::new(Switched(network.switchboard()?));
@@ -139,6 +139,7 @@ pub(crate) async fn set_up(
         observers: Observers::new(recorder.clone(), ledger.clone(), here),
         sender: Sender::new(recorder.clone(), ledger.clone()),
         arrivals: Default::default(),
+        deaths: Default::default(),
         load_over: Default::default(),
         machine: here,
         processes: machine,
@@ -250,7 +251,7 @@ async fn start_network(plan: &Plan, roster: &Roster, machine: &Machine) -> Resul
 }
 
 /// One shard on each machine.
-fn layout(cast: &Cast, roster: &Roster, look_up: Duration) -> Layout {
+fn layout(Plan { cast, scenario, .. }: &Plan, roster: &Roster, look_up: Duration) -> Layout {
     let mut shards = vec![BTreeMap::new(); roster.addresses.len()];
     for part in cast.all().filter(|part| !part.role.is_real()) {
         shards[part.machine].insert(part.name.clone(), part.listening_address().into());
@@ -259,7 +260,8 @@ fn layout(cast: &Cast, roster: &Roster, look_up: Duration) -> Layout {
     let addresses = named().map(|part| (part.name.clone(), part.dialled_address().into()));
     let newcomers = named().filter(|part| part.role == Role::Joiner).map(|part| part.name.clone());
     let discovery = Discovery { servers: newcomers.collect(), look_up };
-    Layout { shards, addresses: addresses.collect(), discovery }
+    let hosts = cast.founders().take(scenario.load.gossip_hosts).map(|part| part.name.clone());
+    Layout { shards, addresses: addresses.collect(), discovery, gossip_hosts: hosts.collect() }
 }
 
 /// While one stand-in lists a large room's state, every other that has an event for their shared copy

@@ -22,13 +22,14 @@ use wade_lab_faults::HostId;
 use wade_lab_room::Traffic;
 
 use super::{
-    Lab, audit, faults,
+    Ending, Lab, audit, faults,
     joiner::{self, Arrival, Step},
     ledger::{Made, Maker, Unseen},
     level::Level,
     load,
     meter::Uploads,
     observers::Sight,
+    plain_failure,
 };
 use crate::{machines::Machines, plan::Role};
 
@@ -50,10 +51,15 @@ struct Notes {
     /// Whether the scenario wants the load to go on for a server that is behind.
     is_catching_up: bool,
     arrivals: Vec<(HostId, Arrival)>,
+    deaths: Vec<String>,
 }
 
 /// Returns the task that still waits for answers to the last requests.
-pub(super) async fn load(lab: &Arc<Lab>, machines: &mut Machines) -> Result<AbortOnDropHandle<()>> {
+pub(super) async fn load(
+    lab: &Arc<Lab>,
+    machines: &mut Machines,
+    ending: Ending,
+) -> Result<AbortOnDropHandle<()>> {
     follow_founders(lab).await?;
     let scenario = &lab.plan.scenario;
     let start = machines.exchange(lab.recorder.now()).await?.into_iter().max().unwrap_or_default();
@@ -82,11 +88,19 @@ pub(super) async fn load(lab: &Arc<Lab>, machines: &mut Machines) -> Result<Abor
             faults_ended: faults.is_finished(),
             is_catching_up: scenario.aims.catch_up && !level.is_steady(lab),
             arrivals: lab.arrivals.all(),
+            deaths: lab.deaths.lock().clone(),
         };
         let notes = machines.exchange(ours).await?;
         let arrivals: BTreeMap<_, _> = notes.iter().flat_map(|it| it.arrivals.clone()).collect();
         let events: usize = notes.iter().map(|it| it.events).sum();
         uploads.update(lab, &arrivals);
+        lab.arrivals.everywhere.send_replace(arrivals.clone());
+        let deaths = Vec::from_iter(notes.iter().flat_map(|it| it.deaths.clone()));
+        if ending == Ending::AtAPlainFailure
+            && let Some(failure) = plain_failure::find(&lab.plan, &arrivals, &deaths, notes[0].now)
+        {
+            return Err(failure.into());
+        }
         task.show(format!("{events} events{}{}", describe(&arrivals), lone_resync(lab, &arrivals)));
         let is_catching_up = notes.iter().any(|it| it.is_catching_up);
         let extra = if is_catching_up { scenario.settling_timeout } else { Duration::ZERO };

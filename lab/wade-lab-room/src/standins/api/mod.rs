@@ -9,8 +9,9 @@ mod send;
 
 use std::sync::Arc;
 
+use futures_util::{StreamExt, TryStreamExt};
 use http::{Method, Response, StatusCode};
-use hyper::body::Incoming;
+use hyper::body::{Frame, Incoming};
 use parking_lot::RwLock;
 use ruma::OwnedServerName;
 use serde_json::json;
@@ -23,6 +24,7 @@ use super::{
     Scope, StandIn,
     intake::{Handover, Intake},
     keyring::Keyring,
+    light_origins,
     misbehaviour::Conduct,
     outbox::Outbox,
     replica::Replica,
@@ -65,6 +67,14 @@ impl Api {
         };
 
         conduct.stall(scope).await;
+        conduct.crawl().await;
+        if let ["_matrix", "federation", "unstable", light_origins::EXTENSION, _] =
+            request.path()[..]
+            && let Ok(host) = request.authenticate(at, &self.keyring).await
+            && let Some(stream) = self.outbox.light_origins.stream(&host)
+        {
+            return Response::new(Body::new(stream.map_ok(Frame::data).boxed()));
+        }
         let reply = self.route(&request, at, &conduct).await.unwrap_or_else(Reply::from);
         if conduct.truncates(scope) { reply.cut_short() } else { reply.whole() }
     }
