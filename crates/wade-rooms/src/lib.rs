@@ -38,6 +38,7 @@ mod guesses;
 mod horizon;
 mod import;
 mod in_flight;
+mod interim;
 mod join_boundary;
 mod lag;
 mod latest_rows;
@@ -91,6 +92,7 @@ pub use self::{
     guesses::Guesses,
     horizon::Horizon,
     import::{Import, Imported},
+    interim::Interim,
     join_boundary::JoinBoundary,
     lag::Lag,
     link::Link,

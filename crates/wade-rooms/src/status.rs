@@ -159,17 +159,6 @@ impl Status {
         self.heads.len() >= CROWD
     }
 
-    /// Whether the state is full, and yet may differ from that of a server with the same events.
-    pub fn is_interim(&self) -> bool {
-        !self.state.is_partial()
-            && (self.is_crowded()
-                || !self.is_steady
-                || self.checks_auth_events
-                || self.has_changes_waiting
-                || !self.forgone.is_empty()
-                || self.awaits_content())
-    }
-
     /// Whether the servers in reach are yet to be asked for some [stripped](Self::stripped) event.
     pub fn awaits_content(&self) -> bool {
         self.stripped.values().any(|search| *search == ContentSearch::Due)

@@ -1,0 +1,43 @@
+//! Why a full state may yet differ from that of a server with the same events (ruling 31).
+//!
+//! Every reason is listed here, and clients are told only whether there is one.
+
+use crate::Status;
+
+/// A reason to flag a room's state as interim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Interim {
+    /// Events may be waiting for the heads to become fewer.
+    Crowded,
+    /// Events are being authorized again, or a deep fork is being resolved.
+    Unsteady,
+    /// Some event counts that cites an old one, which may yet prove forged.
+    UncheckedAuthEvent,
+    /// A change of state is held up until an earlier state has been told or resolved.
+    ChangeWaiting,
+    /// Nobody serves an event that a witness lists.
+    ForgoneEvent,
+    /// A state event is held without its content, which is yet to be sought.
+    StrippedEvent,
+}
+
+impl Status {
+    /// The reasons that hold now. Partial state has none, since it has a flag of its own.
+    pub fn why_interim(&self) -> impl Iterator<Item = Interim> {
+        let reasons = [
+            (Interim::Crowded, self.is_crowded()),
+            (Interim::Unsteady, !self.is_steady),
+            (Interim::UncheckedAuthEvent, self.checks_auth_events),
+            (Interim::ChangeWaiting, self.has_changes_waiting),
+            (Interim::ForgoneEvent, !self.forgone.is_empty()),
+            (Interim::StrippedEvent, self.awaits_content()),
+        ];
+        let is_full = !self.state.is_partial();
+        reasons.into_iter().filter_map(move |(reason, holds)| (is_full && holds).then_some(reason))
+    }
+
+    /// Whether the state is full, and yet may differ from that of a server with the same events.
+    pub fn is_interim(&self) -> bool {
+        self.why_interim().next().is_some()
+    }
+}
