@@ -4,7 +4,9 @@
 //! Clients and other servers ask the same questions, so both APIs use this crate. It reads rooms
 //! and never changes one.
 
+mod asking;
 mod cache;
+mod children;
 mod hierarchy;
 mod listed;
 mod published;
@@ -41,6 +43,7 @@ pub struct Directory {
     /// caller at a time, which leaves the store's other threads to the users.
     listing: Arc<Mutex<()>>,
     walks: walk::Walks,
+    silences: asking::Silences,
 }
 
 impl Directory {
@@ -57,6 +60,7 @@ impl Directory {
             transport,
             listing: Arc::default(),
             walks: walk::Walks::default(),
+            silences: asking::Silences::default(),
         }
     }
 

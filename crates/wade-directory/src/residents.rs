@@ -1,9 +1,11 @@
-//! Whom to ask about a room that we are not in. From version 12 its ID names no server.
+//! Whom to ask about a room whose state we lack. From version 12 its ID names no server.
 
 use ruma::{OwnedServerName, OwnedUserId, RoomId, serde::Raw};
 use serde::Deserialize;
 use wade_graph::Membership;
 use wade_http::Result;
+use wade_limits::directory::SERVERS_ASKED;
+use wade_rooms::{Room, View};
 
 use crate::{Asker, Directory};
 
@@ -36,8 +38,22 @@ impl Directory {
         }
         // The invite may have come before our last member left.
         if let Some(room) = self.rooms.get(id) {
-            servers.extend(room.status().destinations.servers().cloned());
+            servers.extend(known_residents(&room).await?);
         }
         Ok(servers)
     }
+}
+
+/// The servers of a room that we are or were in. Those that let us in, or that the room itself relies
+/// on, are the likeliest to be up.
+pub(crate) async fn known_residents(room: &Room) -> Result<Vec<OwnedServerName>> {
+    let servers = |view: &View| {
+        let status = view.status();
+        let mut servers = Vec::from_iter(status.resync.as_ref().map(|it| it.resident.clone()));
+        servers.extend(status.via.iter().filter(|it| status.destinations.contains(it)).cloned());
+        servers.extend(view.moderators_servers(SERVERS_ASKED)?);
+        servers.extend(status.destinations.servers().cloned());
+        Ok(servers)
+    };
+    room.read(servers).await
 }

@@ -3,7 +3,7 @@
 use ruma::{
     OwnedRoomId, OwnedServerName, OwnedUserId, RoomId,
     events::StateEventType as Kind,
-    room::{JoinRuleSummary, RestrictedSummary, RoomSummary},
+    room::{JoinRuleSummary, RestrictedSummary, RoomSummary, RoomType},
 };
 use serde::{Serialize, Serializer};
 use serde_json::{Value, json};
@@ -48,6 +48,10 @@ impl From<RoomSummary> for Summary {
 }
 
 impl Summary {
+    pub(crate) fn is_space(&self) -> bool {
+        self.room.room_type == Some(RoomType::Space)
+    }
+
     /// Whether anybody could read the room, join it or knock on it.
     pub(crate) fn is_for_anybody(&self) -> bool {
         use JoinRuleSummary::{Knock, KnockRestricted, Public};

@@ -5,7 +5,7 @@
 use std::{collections::HashSet, sync::Arc};
 
 use rand::distr::{Alphanumeric, SampleString};
-use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, room::RoomType};
+use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId};
 use serde::Serialize;
 use tokio::time::Instant;
 use wade_http::{MatrixError, Result};
@@ -14,7 +14,9 @@ use wade_limits::directory::{PAGE_TIME, SERVERS_ASKED, WALK_ROOMS, WALKS_BYTES};
 use crate::{
     Asker, Directory, Hierarchy, Summary,
     cache::{self, ByteCache, Weighed},
+    children::json_bytes,
     hierarchy::{Parent, knows_children},
+    residents::known_residents,
 };
 
 /// What must stay the same from one page to the next.
@@ -73,7 +75,7 @@ impl Weighed for Walk {
     fn bytes(&self) -> usize {
         const ROOM: usize = 256;
         let summaries = self.ahead.iter().map(|stop| match &stop.claim {
-            Claim::Leaf(summary) => serde_json::to_vec(&**summary).map_or(0, |json| json.len()),
+            Claim::Leaf(summary) => json_bytes(&**summary),
             Claim::Nothing | Claim::Inaccessible => 0,
         });
         ROOM * (self.ahead.len() + self.visited.len()) + summaries.sum::<usize>()
@@ -88,11 +90,12 @@ impl Walk {
     }
 
     /// Goes on with the children of a room at `depth`, before any other room.
-    fn descend(&mut self, found: &Hierarchy, depth: u64) {
+    fn descend(&mut self, found: &mut Hierarchy, depth: u64) {
         if depth == self.scope.max_depth {
             return;
         }
         let space = WALK_ROOMS.saturating_sub(self.ahead.len() + self.visited.len());
+        found.room.children_omitted |= found.room.children_state.len() > space;
         let children = found.room.children_state.iter().take(space).rev();
         self.ahead.extend(children.map(|child| Stop {
             room_id: child.room_id.clone(),
@@ -105,7 +108,7 @@ impl Walk {
 
 fn claim_about(parent: &Hierarchy, id: &OwnedRoomId) -> Claim {
     match parent.children.iter().map(|child| &child.summary).find(|it| it.room.room_id == *id) {
-        Some(it) if it.room.room_type != Some(RoomType::Space) => Claim::Leaf(it.clone().into()),
+        Some(it) if !it.is_space() => Claim::Leaf(it.clone().into()),
         None if parent.inaccessible_children.contains(id) => Claim::Inaccessible,
         _ => Claim::Nothing,
     }
@@ -126,8 +129,8 @@ impl Directory {
                 continue;
             }
             match self.visit(&asker, &stop, walk.scope.suggested_only).await? {
-                Some(found) if self.may_preview(&asker, &found.room.summary).await? => {
-                    walk.descend(&found, stop.depth);
+                Some(mut found) if self.may_preview(&asker, &found.room.summary).await? => {
+                    walk.descend(&mut found, stop.depth);
                     rooms.push(found.room);
                 }
                 _ if stop.depth == 0 => {
@@ -156,11 +159,10 @@ impl Directory {
         let alone = |room| Hierarchy { room, children: vec![], inaccessible_children: vec![] };
         if let Some(room) = self.live_room(&stop.room_id) {
             let ours = Parent::of(&room, suggested_only).await?;
-            if knows_children(&room) || ours.summary.room.room_type != Some(RoomType::Space) {
+            if knows_children(&room) || !ours.summary.is_space() {
                 return Ok(Some(alone(ours)));
             }
-            let destinations = room.status().destinations;
-            let via = Vec::from_iter(destinations.servers().take(SERVERS_ASKED).cloned());
+            let via = known_residents(&room).await?;
             let theirs = self.ask_about(&stop.room_id, &via, suggested_only).await;
             return Ok(theirs.or(Some(alone(ours))));
         }
@@ -170,9 +172,7 @@ impl Directory {
                 self.ask_about(&stop.room_id, &via, suggested_only).await
             }
             Claim::Inaccessible => None,
-            Claim::Leaf(summary) => {
-                Some(alone(Parent { summary: (**summary).clone(), children_state: Vec::new() }))
-            }
+            Claim::Leaf(summary) => Some(alone(Parent::childless((**summary).clone()))),
         })
     }
 }

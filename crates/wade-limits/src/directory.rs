@@ -10,14 +10,21 @@ pub const SERVERS_ASKED: usize = 3;
 /// How long each of them has to answer. Somebody is waiting, and the next may know as well.
 pub const SUMMARY_TIMEOUT: Duration = Duration::from_secs(8);
 
+/// For so long nobody waits again for a server that has not answered.
+pub const SILENCE_REMEMBERED: Duration = Duration::from_mins(1);
+
+/// How many such servers are remembered.
+pub const SILENT_SERVERS: usize = 1000;
+
 /// The most rooms in a page of a space, and the most children summarized for another server.
 pub const PAGE_ROOMS: usize = 50;
 
 /// After this, a page of a space is sent with the rooms that it has, and the next page goes on.
 pub const PAGE_TIME: Duration = Duration::from_secs(5);
 
-/// The rooms that one walk through a space keeps track of. Any more are left out.
-pub const WALK_ROOMS: usize = 5000;
+/// The rooms that one walk through a space keeps track of. Any more are left out, and their
+/// space is flagged.
+pub const WALK_ROOMS: usize = 20_000;
 
 /// Memory for the walks whose next page has not been asked for yet.
 pub const WALKS_BYTES: u64 = 16 * MIB as u64;

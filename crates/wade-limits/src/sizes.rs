@@ -55,12 +55,18 @@ pub const EVENT_AS_RECEIVED: usize = 32 * EVENT;
 /// An answer with up to a hundred events of the largest size.
 pub const PAGE_ANSWER: usize = 8 * MIB;
 
-/// A page of a server's room directory, or a space with its children.
+/// A page of a server's room directory.
 pub const ROOM_LIST: usize = 2 * MIB;
 
-/// The `m.space.child` events of one space that we read: about 2,500 ordinary ones.
-/// The protocol has no pages there, so any more are left out.
-pub const SPACE_CHILDREN: usize = 3 * ROOM_LIST / 4;
+/// The children of one space, as they are given out: about 20,000 ordinary ones. The protocol has no
+/// pages there, so any more are left out, and the space is flagged.
+pub const SPACE_CHILDREN: usize = 4 * MIB;
+
+/// Another server is given summaries of a space's children until the answer has this size.
+pub const SPACE_WITH_SUMMARIES: usize = MIB;
+
+/// Another server's answer about a space. Synapse adds the children of fifty subspaces.
+pub const SPACE_ANSWER: usize = 2 * SPACE_CHILDREN;
 
 /// The devices and keys of some of a server's users, at about a kibibyte for each device.
 pub const DEVICE_KEYS: usize = 8 * MIB;

@@ -262,7 +262,11 @@ impl Transport {
 
     /// Whether `server` has answered for itself in the last minutes.
     pub fn is_alive(&self, server: &ServerName) -> bool {
-        self.0.last_answers.is_within(server, ALIVE_FOR)
+        self.has_answered_within(server, ALIVE_FOR)
+    }
+
+    pub fn has_answered_within(&self, server: &ServerName, time: Duration) -> bool {
+        self.0.last_answers.is_within(server, time)
     }
 
     fn has_answered(&self, server: &ServerName) {

@@ -1,8 +1,11 @@
 //! Walking through a space.
 
-use serde_json::json;
+use futures_util::future::join_all;
+use serde_json::{Value, json};
 
 use crate::harness::{User, World, texts};
+
+const OMITTED: &str = "org.riverbendcommons.children_omitted";
 
 async fn room(user: &User, name: &str, preset: &str) -> String {
     user.create_room(json!({ "name": name, "preset": preset })).await
@@ -68,4 +71,129 @@ async fn only_an_invitee_can_preview_a_private_space_whose_id_names_no_server() 
     assert_eq!(bob.get(&summary).await.text("name"), "Club");
     cat.get(&hierarchy).await.refused(403, "M_FORBIDDEN");
     cat.get(&summary).await.refused(404, "M_NOT_FOUND");
+}
+
+/// A space whose children have these contents. They are rooms that nobody knows.
+async fn space_with(user: &User, children: impl IntoIterator<Item = Value>) -> String {
+    let child = |(n, content)| json!({ "type": "m.space.child", "state_key": format!("!room{n}"), "content": content });
+    let state = Vec::from_iter(children.into_iter().enumerate().map(child));
+    let content = json!({ "type": "m.space" });
+    let options =
+        json!({ "preset": "public_chat", "creation_content": content, "initial_state": state });
+    user.create_room(options).await
+}
+
+/// The rooms on all the pages of a space.
+async fn walk(user: &User, space: &str, query: &str) -> Vec<Value> {
+    let (mut rooms, mut from) = (Vec::new(), String::new());
+    loop {
+        let path = format!("/_matrix/client/v1/rooms/{space}/hierarchy?{query}{from}");
+        let page = user.get(&path).await.ok();
+        rooms.extend_from_slice(page["rooms"].as_array().unwrap());
+        let Some(token) = page["next_batch"].as_str() else { return rooms };
+        from = format!("&from={token}");
+    }
+}
+
+fn child_count(space: &Value) -> usize {
+    space["children_state"].as_array().unwrap().len()
+}
+
+async fn add_children(user: &User, space: &str, count: usize, content: impl Fn(usize) -> Value) {
+    for n in 0..count {
+        user.put(&format!("/rooms/{space}/state/m.space.child/!room{n}"), content(n)).await.ok();
+    }
+}
+
+#[tokio::test]
+async fn a_large_space_with_partial_state_is_listed_by_its_resident_though_other_members_are_dead()
+{
+    let world = World::new();
+    let mut members = join_all([(); 4].map(|()| world.gated_wade())).await;
+    members.sort_by_key(|(server, _)| server.name().to_owned());
+    let (resident, gate) = members.pop().unwrap();
+    let ada = resident.user("ada").await;
+    let club = space_with(&ada, vec![json!({ "via": [resident.name()] }); 300]).await;
+    for (server, _) in &mut members {
+        server.user("member").await.join(&club, resident.name()).await;
+        server.kill();
+    }
+    for resync in ["/state", "snapshot", "chunk"] {
+        gate.hold(resync);
+    }
+    let home = world.wade().await;
+    let bob = home.user("bob").await;
+    bob.join(&club, resident.name()).await;
+
+    assert_eq!(child_count(&walk(&bob, &club, "max_depth=0").await[0]), 300);
+}
+
+#[tokio::test]
+async fn removed_children_crowd_out_no_room_of_a_space() {
+    let hub = World::new().wade().await;
+    let ada = hub.user("ada").await;
+    let club = space_with(&ada, vec![json!({ "via": [hub.name()] }); 120]).await;
+    add_children(&ada, &club, 100, |_| json!({ "note": "x".repeat(60_000) })).await;
+
+    let listed = &walk(&ada, &club, "max_depth=0").await[0];
+    assert_eq!((child_count(listed), listed.get(OMITTED)), (20, None));
+}
+
+#[tokio::test]
+async fn a_space_with_too_many_children_gives_the_first_and_says_so_on_any_server() {
+    let world = World::new();
+    let (hub, other) = tokio::join!(world.wade(), world.wade());
+    let (ada, bob) = (hub.user("ada").await, other.user("bob").await);
+    let (club, outer) = (space(&ada, "club").await, space(&bob, "outer").await);
+    let order = |n: usize| format!("{n:03}");
+    let child =
+        |n| json!({ "via": [hub.name()], "order": order(99 - n), "note": "x".repeat(60_000) });
+    add_children(&ada, &club, 100, child).await;
+    link(&bob, &outer, &club, hub.name(), "a").await;
+
+    for listed in
+        [&walk(&ada, &club, "max_depth=0").await[0], &walk(&bob, &outer, "max_depth=1").await[1]]
+    {
+        let orders = texts(&listed["children_state"], "/content/order");
+        assert_eq!(orders, Vec::from_iter((0..69).map(order)));
+        assert_eq!(listed[OMITTED], true);
+    }
+}
+
+#[tokio::test]
+async fn a_space_with_many_large_subspaces_is_seen_from_another_server() {
+    let world = World::new();
+    let (hub, other) = tokio::join!(world.wade(), world.wade());
+    let (ada, bob) = (hub.user("ada").await, other.user("bob").await);
+    let (club, outer) = (space(&ada, "club").await, space(&bob, "outer").await);
+    // The sender's name is in each child, and makes fewer of them enough.
+    let keeper = hub.user(&"k".repeat(200)).await;
+    for _ in 0..30 {
+        let subspace = space_with(&keeper, vec![json!({ "via": [hub.name()] }); 220]).await;
+        link(&ada, &club, &subspace, hub.name(), "a").await;
+    }
+    link(&bob, &outer, &club, hub.name(), "a").await;
+
+    assert_eq!(walk(&bob, &outer, "max_depth=2").await.len(), 32);
+}
+
+#[tokio::test]
+async fn a_silent_server_is_waited_for_once_and_asked_again_when_it_has_answered() {
+    let world = World::new();
+    let (home, (away, gate)) = tokio::join!(world.wade(), world.gated_wade());
+    let (ada, bob) = (home.user("ada").await, away.user("bob").await);
+    let club = space(&ada, "club").await;
+    for order in ["a", "b"] {
+        link(&ada, &club, &room(&bob, order, "public_chat").await, away.name(), order).await;
+    }
+    link(&ada, &club, &room(&ada, "ours", "public_chat").await, home.name(), "c").await;
+    let names = async || texts(&walk(&ada, &club, "").await.into(), "/name");
+    gate.hold("/hierarchy/");
+    assert_eq!(names().await, ["club", "ours"]);
+    assert_eq!(names().await, ["club", "ours"]);
+    assert_eq!(gate.requests().iter().filter(|it| it.contains("/hierarchy/")).count(), 1);
+
+    gate.stop_holding("/hierarchy/");
+    ada.get(&format!("/profile/{}", bob.id)).await.ok();
+    assert_eq!(names().await, ["club", "a", "b", "ours"]);
 }

@@ -1,0 +1,117 @@
+//! Asking other servers about a room.
+
+use std::sync::Arc;
+
+use quick_cache::sync::Cache;
+use ruma::{
+    OwnedRoomId, OwnedServerName, RoomId, ServerName,
+    api::federation::space::get_hierarchy::v1 as get_hierarchy,
+};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use tokio::time::Instant;
+use wade_limits::{
+    directory::{SERVERS_ASKED, SILENCE_REMEMBERED, SILENT_SERVERS, SUMMARY_TIMEOUT},
+    sizes,
+};
+use wade_net::{Error, Limits, WellFormed};
+
+use crate::{
+    Directory, Hierarchy, Summary,
+    children::{Child, Children},
+    hierarchy::Parent,
+    listed::Listed,
+};
+
+/// When each server last kept somebody waiting in vain. A space may have hundreds of rooms there.
+#[derive(Clone)]
+pub(crate) struct Silences(Arc<Cache<OwnedServerName, Instant>>);
+
+impl Default for Silences {
+    fn default() -> Self {
+        Self(Cache::new(SILENT_SERVERS).into())
+    }
+}
+
+impl Directory {
+    /// What the first server to answer says of a room. Its children's own children are left out.
+    pub(crate) async fn ask_about(
+        &self,
+        id: &RoomId,
+        via: &[OwnedServerName],
+        suggested_only: bool,
+    ) -> Option<Hierarchy> {
+        let mut asked: Vec<&ServerName> = Vec::new();
+        for server in via.iter().map(AsRef::as_ref).chain(id.server_name()) {
+            if server == self.server_name || asked.contains(&server) || self.is_silent(server) {
+                continue;
+            } else if asked.len() == SERVERS_ASKED {
+                break;
+            }
+            asked.push(server);
+            match self.ask(server, id, suggested_only).await {
+                Ok(found) if found.room.summary.room.room_id == id => return Some(found),
+                Ok(_) => tracing::debug!(%server, room = %id, "got the summary of another room"),
+                Err(error) => tracing::debug!(%server, room = %id, %error, "got no summary"),
+            }
+        }
+        None
+    }
+
+    async fn ask(
+        &self,
+        server: &ServerName,
+        id: &RoomId,
+        suggested_only: bool,
+    ) -> Result<Hierarchy, Error> {
+        let mut request = get_hierarchy::Request::new(id.to_owned());
+        request.suggested_only = suggested_only;
+        let limits = Limits { timeout: SUMMARY_TIMEOUT, ..Limits::up_to(sizes::SPACE_ANSWER) };
+        let began = Instant::now();
+        let answer = self.transport.send_for(server, request, limits).await;
+        // A failure that comes soon costs little to meet again, and a restart is over by then.
+        if matches!(answer, Err(Error::TimedOut | Error::Unreachable(_) | Error::Bare(_)))
+            && began.elapsed() > SUMMARY_TIMEOUT / 8
+        {
+            self.silences.0.insert(server.to_owned(), Instant::now());
+        }
+        from_answer(answer?, suggested_only).map_err(Error::bad_answer)
+    }
+
+    /// Any answer to any request ends a silence.
+    fn is_silent(&self, server: &ServerName) -> bool {
+        let age = self.silences.0.get(server).map(|since| since.elapsed());
+        age.is_some_and(|age| {
+            age < SILENCE_REMEMBERED && !self.transport.has_answered_within(server, age)
+        })
+    }
+}
+
+#[derive(Deserialize)]
+struct Answer {
+    room: Box<RawValue>,
+    children: WellFormed<Listed>,
+    inaccessible_children: WellFormed<OwnedRoomId>,
+}
+
+fn from_answer(answer: Answer, suggested_only: bool) -> serde_json::Result<Hierarchy> {
+    #[derive(Deserialize)]
+    struct Space {
+        children_state: WellFormed<Child>,
+        #[serde(default, rename = "org.riverbendcommons.children_omitted")]
+        children_omitted: bool,
+    }
+    let space: Space = serde_json::from_str(answer.room.get())?;
+    let summary = Summary::from(serde_json::from_str::<Listed>(answer.room.get())?);
+    let mut children = Children::new(suggested_only);
+    if summary.is_space() {
+        space.children_state.0.into_iter().for_each(|child| children.add(child));
+    }
+    let mut room = Parent::new(summary, children);
+    room.children_omitted |= space.children_omitted;
+    Ok(Hierarchy {
+        room,
+        children: answer.children.0.into_iter().map(|it| Parent::childless(it.into())).collect(),
+        inaccessible_children: answer.inaccessible_children.0,
+    })
+}
