@@ -5,9 +5,8 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use ruma::{
     CanonicalJsonObject, OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, UserId,
-    api::error::ErrorCode, events::StateEventType,
+    api::error::ErrorCode,
 };
-use serde_json::Value;
 use tokio::time::timeout;
 use wade_federation::{AUTHORISER, Leaving, Remote, unsettled_rooms_that_admit, vouch_for};
 use wade_graph::{Draft, Membership, Slot};
@@ -157,7 +156,7 @@ impl Memberships {
                     if is_invited && has_peers && *refusal.errcode() == ErrorCode::Forbidden => {}
                 Err(refusal) if !may_be_granted_elsewhere(&refusal) => return Err(refusal),
                 Err(refusal) => {
-                    via.extend(room.read(servers_with_power).await?);
+                    via.extend(room.read(servers_that_may_vouch).await?);
                     return self
                         .join_elsewhere_or_later(&room, user, &via, content, &unsettled, refusal)
                         .await;
@@ -387,14 +386,13 @@ fn may_be_granted_elsewhere(refusal: &MatrixError) -> bool {
     matches!(refusal.errcode(), ErrorCode::UnableToAuthorizeJoin | ErrorCode::UnableToGrantJoin)
 }
 
-/// The servers that are likeliest to be able to vouch for a restricted join.
-fn servers_with_power(view: &View) -> Result<Vec<OwnedServerName>> {
-    let status = view.status();
-    let create = status.state.event(view, StateEventType::RoomCreate)?;
-    let levels = status.state.event(view, StateEventType::RoomPowerLevels)?;
-    let levels: Value = levels.and_then(|event| event.content_as()).unwrap_or_default();
-    let listed = levels["users"].as_object().into_iter().flat_map(|users| users.keys());
-    let listed = listed.filter_map(|user| <&UserId>::try_from(user.as_str()).ok());
-    let servers = create.iter().map(|event| event.sender()).chain(listed).map(UserId::server_name);
-    Ok(servers.filter(|server| status.destinations.contains(server)).map(Into::into).collect())
+/// The servers whose members are named as able to invite, and so to vouch for a restricted join.
+fn servers_that_may_vouch(view: &View) -> Result<Vec<OwnedServerName>> {
+    let mut servers = Vec::new();
+    for user in view.confirmed_levels()?.inviters(view.version()) {
+        if view.status().state.known_membership(view, &user)? == Some(Membership::Join) {
+            servers.push(user.server_name().to_owned());
+        }
+    }
+    Ok(servers)
 }

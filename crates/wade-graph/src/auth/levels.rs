@@ -107,17 +107,26 @@ impl AuthEvents {
 
     /// The creators and listed users who may ban, the most powerful first.
     pub fn moderators(&self, version: RoomVersion) -> Vec<OwnedUserId> {
+        self.users_who_reach(version, Level::Ban)
+    }
+
+    /// The creators and listed users who may invite, the most powerful first.
+    pub fn inviters(&self, version: RoomVersion) -> Vec<OwnedUserId> {
+        self.users_who_reach(version, Level::Invite)
+    }
+
+    fn users_who_reach(&self, version: RoomVersion, level: Level) -> Vec<OwnedUserId> {
         let rules = &version.rules().authorization;
         let mut users = Vec::from_iter(self.creators(version));
         let levels = self.power_levels();
         let listed = levels.as_ref().and_then(|levels| levels.users(rules).ok()?);
-        let ban = levels.as_ref().and_then(|levels| levels.get_as_int(Level::Ban, rules).ok()?);
-        let ban = ban.unwrap_or_else(|| Level::Ban.default_value());
+        let least = levels.as_ref().and_then(|levels| levels.get_as_int(level, rules).ok()?);
+        let least = least.unwrap_or_else(|| level.default_value());
 
         // The list is parsed once, since it may name thousands.
-        users.retain(|creator| self.power_of(version, creator) >= ban);
+        users.retain(|creator| self.power_of(version, creator) >= least);
         users.sort();
-        let mut listed = Vec::from_iter(listed.into_iter().flatten().filter(|(_, p)| **p >= ban));
+        let mut listed = Vec::from_iter(listed.into_iter().flatten().filter(|(_, p)| **p >= least));
         listed.retain(|(user, _)| !users.contains(user));
         listed.sort_by_key(|&(_, power)| Reverse(*power));
         users.extend(listed.into_iter().map(|(user, _)| user.clone()));

@@ -1,6 +1,7 @@
+use futures_util::future::join_all;
 use serde_json::{Value, json};
 
-use crate::harness::{User, World, texts};
+use crate::harness::{Puppet, User, World, eventually, texts};
 
 async fn members(asker: &User, room: &str, query: &str) -> Vec<String> {
     let answer = asker.get(&format!("/rooms/{room}/members?{query}")).await.ok();
@@ -241,4 +242,40 @@ async fn a_room_stays_forgotten_through_a_ban_and_an_unban_but_not_an_invite() {
 
     ada.act(&room, "invite", &bob).await.ok();
     bob.get(&format!("/rooms/{room}/messages?dir=b")).await.ok();
+}
+
+#[tokio::test]
+async fn a_restricted_join_asks_a_second_creator_before_listed_members_who_may_not_invite() {
+    let world = World::new();
+    let (home, first, second) = tokio::join!(world.wade(), world.wade(), world.wade());
+    let (ann, bob) = (home.user("ann").await, home.user("bob").await);
+    let (founder, heir) = (first.user("founder").await, second.user("heir").await);
+    let powerless = join_all([(); 20].map(|()| Puppet::new(&world))).await;
+    let listed = Value::from_iter(powerless.iter().map(|it| (it.user().to_string(), 1)));
+    let options = json!({
+        "preset": "public_chat", "room_version": "12",
+        "creation_content": { "additional_creators": [heir.id] },
+        "power_level_content_override": { "users": listed },
+    });
+    let (room, space) = (founder.create_room(options).await, heir.create_public_room().await);
+    for member in &powerless {
+        member.join(&room, first.name()).await;
+    }
+    heir.join(&room, first.name()).await;
+    ann.join(&room, first.name()).await;
+    bob.join(&space, second.name()).await;
+    let allow = json!([{ "type": "m.room_membership", "room_id": space }]);
+    let rules = json!({ "join_rule": "restricted", "allow": allow });
+    founder.set_state(&room, "m.room.join_rules", rules).await;
+    founder.leave(&room).await;
+    for user in [&ann, &heir] {
+        user.state(&room).await;
+        let founders = format!("m.room.member/{}", founder.id);
+        let has_left = async || {
+            (user.content(&room, &founders).await.body["membership"] == "leave").then_some(())
+        };
+        eventually("the founder has left", has_left).await;
+    }
+
+    bob.post(&format!("/rooms/{room}/join"), json!({})).await.ok();
 }
