@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use http::StatusCode;
 use ruma::{
     CanonicalJsonObject, CanonicalJsonValue, OwnedRoomAliasId, RoomId, UserId,
     api::{
@@ -95,13 +96,22 @@ pub(crate) async fn create(
     };
     drop(claim);
     let carried = successors.carry_over(&creator, room.id()).await;
-    // One invite that fails keeps back no other. The room exists by now, so the error names it.
+    // One invite that fails keeps back no other.
     let mut outcome = memberships.renew_introduction(room.id(), &creator, &introduction).await;
     for invite in invites_abroad {
         outcome = outcome.and(memberships.set(&room, invite).await.map(drop));
     }
-    outcome.and(carried).map_err(|error| error.with_field("room_id", room.id().as_str()))?;
+    outcome.and(carried).map_err(|error| after_creating(room.id(), error))?;
     Ok(Response::new(room.id().to_owned()))
+}
+
+/// Clients repeat a request that gets 429 or a server's error, and each repeat would make a room.
+fn after_creating(room: &RoomId, mut error: MatrixError) -> MatrixError {
+    if error.status() == StatusCode::TOO_MANY_REQUESTS || error.status().is_server_error() {
+        let why = format!("The room was made, but not all that was asked: {}", error.message());
+        error = MatrixError::new(StatusCode::FAILED_DEPENDENCY, ErrorCode::Unknown, why);
+    }
+    error.with_field("room_id", room.as_str())
 }
 
 pub(super) struct Blueprint<'r> {

@@ -97,3 +97,21 @@ async fn an_invite_that_cannot_be_sent_fails_the_request_and_keeps_back_no_other
     let room = answer.body["room_id"].as_str().unwrap();
     assert!(bob.sync(None).await["rooms"]["invite"][room].is_object());
 }
+
+#[tokio::test]
+async fn a_request_that_has_made_its_room_does_not_ask_to_be_repeated() {
+    let world = World::new();
+    let (home, (away, gate)) = tokio::join!(world.wade(), world.gated_wade());
+    let (ada, bob) = tokio::join!(home.user("ada"), away.user("bob"));
+    for (status, body) in [
+        (429, r#"{"errcode":"M_LIMIT_EXCEEDED","error":"Too many","retry_after_ms":60000}"#),
+        (503, r#"{"errcode":"M_UNKNOWN","error":"Starting"}"#),
+    ] {
+        gate.answer_in_its_place(status, body);
+        let answer = ada.post("/createRoom", json!({ "invite": [bob.id] })).await;
+        let (room, wait) = (answer.body["room_id"].clone(), answer.body["retry_after_ms"].clone());
+        answer.refused(424, "M_UNKNOWN");
+        assert!(wait.is_null());
+        ada.say(room.as_str().unwrap(), "The room is there").await;
+    }
+}
