@@ -113,6 +113,8 @@ is the machine's load average.
 - [A delayed event is only a wish until it is due](delayed-events.md)
 - [Sticky events are a bounded field of the room](sticky-events.md)
 - [Search keeps a Bloom filter for each block of the log](search.md)
+- [Large spaces, and silent servers in them](large-spaces.md)
+- [An upgrade that is cut short gives its new room up](unfinished-upgrades.md)
 
 ## Operating
 

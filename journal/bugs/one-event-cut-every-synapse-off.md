@@ -20,3 +20,7 @@ real Synapse `no_event_that_a_member_pushes_to_us_cuts_synapse_off`.
 
 **The cost.** A client's event may have 65,024 bytes, where it was 65,536. A first state event within 77 bytes of the limit loses its
 content here, and keeps it on Synapse. A room that already has such an event is not mended.
+
+**Checked against Synapse's source.** `_handle_event_relations` writes a relation's type, parent and key into text columns under one B-tree index, and tests neither
+length nor NULs first. PostgreSQL refuses a NUL in text, and an index row of over 2,704 bytes. So the refusal of such a relation is right. Only an annotation's key is indexed, and only that is checked here.
+State that nobody else signs now leaves [77 bytes and not 512](../unfinished-upgrades.md).

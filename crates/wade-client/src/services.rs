@@ -31,7 +31,7 @@ use crate::{
     rate_limit::Limiters,
     rooms::{
         Aliases, Invites, Memberships, Notices, ProfileAnnouncer, Scheduler, StateWait, Successors,
-        UpgradesElsewhere, first_rooms::FirstRooms, search::Searches,
+        UnfinishedUpgrades, UpgradesElsewhere, first_rooms::FirstRooms, search::Searches,
     },
     settings::{Settings, WebClients},
     sync::{EncryptionSync, LazyDevices, SentMembersCache, Sources, sliding},
@@ -92,6 +92,7 @@ wade_http::services! {
         sources: Sources,
         store: Store,
         successors: Successors,
+        unfinished_upgrades: UnfinishedUpgrades,
         typing: Typing,
         user_directory: UserDirectory,
         visits: Visits,
@@ -174,6 +175,9 @@ impl Services {
             state_wait,
             announcer.clone(),
         );
+        let unfinished_upgrades =
+            UnfinishedUpgrades::new(store.clone(), rooms.clone(), memberships.clone());
+        wade_tasks::spawn_worker("ending upgrades", unfinished_upgrades.clone().end_all());
         let first_rooms = FirstRooms {
             chosen: settings.first_rooms.clone(),
             store: store.clone(),
@@ -247,6 +251,7 @@ impl Services {
             to_device: encryption.to_device,
             openid_tokens,
             successors,
+            unfinished_upgrades,
             user_directory: UserDirectory::new(rooms.clone()),
             notices,
             push_rules: PushRules::new(account_data.clone()),

@@ -70,6 +70,7 @@ mod tables;
 mod tests;
 pub mod unannounced_profiles;
 mod unconfirmed_removals;
+mod unfinished_upgrades;
 mod value;
 
 pub use self::{

@@ -26,6 +26,7 @@ mod settled;
 pub(crate) mod state;
 mod state_wait;
 mod successors;
+mod unfinished_upgrades;
 pub(crate) mod upgrade;
 mod upgrades_elsewhere;
 
@@ -39,7 +40,8 @@ use wade_rooms::{Room, Rooms, View};
 
 pub(crate) use self::{
     aliases::Aliases, invites::Invites, profile_announcer::ProfileAnnouncer, scheduler::Scheduler,
-    state_wait::StateWait, successors::Successors, upgrades_elsewhere::UpgradesElsewhere,
+    state_wait::StateWait, successors::Successors, unfinished_upgrades::UnfinishedUpgrades,
+    upgrades_elsewhere::UpgradesElsewhere,
 };
 pub use self::{memberships::Memberships, notices::Notices};
 use crate::{reading::Viewer, session::Session};

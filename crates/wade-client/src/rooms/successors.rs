@@ -1,7 +1,7 @@
 //! What follows a user into a room that replaces one of theirs: their tags, their push rules, and
 //! whether it is a direct chat. The specification leaves this open, and clients expect it of Synapse.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use http::StatusCode;
 use ruma::{
@@ -10,7 +10,7 @@ use ruma::{
     push::{ConditionalPushRule, PushCondition, Ruleset, ScalarJsonValue},
 };
 use serde_json::{Map, Value};
-use tokio::{sync::OwnedSemaphorePermit, time::sleep};
+use tokio::time::sleep;
 use wade_account_data::{AccountData, Key};
 use wade_federation::Remote;
 use wade_graph::Membership;
@@ -18,7 +18,7 @@ use wade_http::{MatrixError, Result};
 use wade_push::{PushRules, require_cheap};
 use wade_rooms::{Room, Rooms};
 use wade_store::{Batch, Store};
-use wade_tasks::{Backoff, Turns, joined, spawn, spawn_worker};
+use wade_tasks::{Backoff, joined, spawn, spawn_worker};
 
 use super::{Memberships, predecessor, state_content};
 
@@ -30,7 +30,6 @@ pub(crate) struct Successors {
     rooms: Rooms,
     remote: Remote,
     account_data: AccountData,
-    upgrading: Arc<Turns<OwnedRoomId>>,
 }
 
 impl Successors {
@@ -40,14 +39,7 @@ impl Successors {
         remote: Remote,
         account_data: AccountData,
     ) -> Self {
-        Self { store, rooms, remote, account_data, upgrading: Turns::new(1).into() }
-    }
-
-    /// The room that has replaced `old`, if one of our users is in it. No other upgrade of `old`
-    /// begins until the permit is dropped.
-    pub(super) async fn claim(&self, old: &Room) -> Result<(Option<Room>, OwnedSemaphorePermit)> {
-        let turn = self.upgrading.take(old.id().to_owned()).await;
-        Ok((successor_of(&self.rooms, old).await?, turn))
+        Self { store, rooms, remote, account_data }
     }
 
     /// A join with all that follows it, even if its client hangs up.

@@ -1,12 +1,12 @@
 //! Replacing a room by one of another version (Client-Server API, "Room Upgrades").
 //!
 //! The new room is made whole before the tombstone points to it. So an upgrade that is cut short
-//! leaves the old room as it was, and can be asked for again. Once there is a tombstone, a repeat
-//! does what is left to do, and names the same room.
+//! leaves the old room as it was, [gives up](super::unfinished_upgrades) the new one, and can be asked
+//! for again. Once there is a tombstone, a repeat does what is left to do, and names the same room.
 
 use futures_util::{StreamExt, stream};
 use ruma::{
-    CanonicalJsonObject, Int, OwnedUserId, UserId,
+    CanonicalJsonObject, Int, OwnedUserId, RoomId, UserId,
     api::{
         client::room::upgrade_room::v3::{Request, Response},
         error::ErrorCode,
@@ -15,12 +15,17 @@ use ruma::{
 };
 use serde_json::{Map, Value, json};
 use wade_graph::{
-    AuthEvents, Draft, FullState, Membership, Prefix, RoomVersion, Slot, spell_levels_as_integers,
+    AuthEvents, Draft, FullState, Malformed, Membership, Prefix, RoomVersion, Slot,
+    spell_levels_as_integers,
 };
 use wade_http::{MatrixError, Result};
 use wade_rooms::{Error, Room, Rooms, View};
+use wade_store::Batch;
 
-use super::{Aliases, Memberships, StateWait, Successors, aliases::Age, state_content};
+use super::{
+    Aliases, Memberships, StateWait, Successors, UnfinishedUpgrades, aliases::Age, state_content,
+    successors::successor_of,
+};
 use crate::session::Session;
 
 /// The state that the new room starts with, besides its power levels.
@@ -40,12 +45,12 @@ const SETTINGS: [Kind; 9] = [
 const COPIES_AT_ONCE: usize = 64;
 
 pub(crate) async fn upgrade(
-    (rooms, state_wait, aliases, memberships, successors): (
+    (rooms, state_wait, aliases, memberships, (successors, unfinished)): (
         Rooms,
         StateWait,
         Aliases,
         Memberships,
-        Successors,
+        (Successors, UnfinishedUpgrades),
     ),
     Session { user_id: user, .. }: Session,
     request: Request,
@@ -55,7 +60,8 @@ pub(crate) async fn upgrade(
     let old = state_wait.find_joined(&rooms, &request.room_id, &user).await?;
     // The bans are among the members, so these must all be known.
     let state = state_wait.full_state(&old).await?;
-    let (successor, _turn) = successors.claim(&old).await?;
+    let turn = unfinished.claim(old.id()).await?;
+    let successor = successor_of(&rooms, &old).await?;
     let trial = old.build(draft(&user, Kind::RoomTombstone, json!({}))).await?;
 
     let upgrade = Upgrade { user: user.clone(), version, creators: request.additional_creators };
@@ -75,22 +81,28 @@ pub(crate) async fn upgrade(
         }
         new
     } else {
-        let new = match rooms.create(version, user.clone(), plan.creation, plan.first).await {
-            Err(Error::Unauthorized(why)) => {
-                return Err(MatrixError::bad_request(ErrorCode::InvalidRoomState, why));
-            }
-            created => created?,
+        let (old_id, creator) = (old.id().to_owned(), user.clone());
+        let record = move |new: &RoomId, batch: &mut Batch| {
+            batch.add_unfinished_upgrade(new, &old_id, &creator);
         };
-        let copies = stream::iter(plan.copies).map(|copy| new.send(copy, None));
-        let results: Vec<_> = copies.buffered(COPIES_AT_ONCE).collect().await;
-        results.into_iter().try_for_each(|sent| sent.map(drop))?;
-        state_wait.set_state(&new, plan.levels).await?;
+        let replaced = async {
+            let created =
+                rooms.create_with(version, user.clone(), plan.creation, plan.first, record);
+            let new = created.await.map_err(refusal)?;
+            let copies = stream::iter(plan.copies).map(|copy| send_copy(&new, copy));
+            let results: Vec<_> = copies.buffered(COPIES_AT_ONCE).collect().await;
+            results.into_iter().try_for_each(|sent| sent.map_err(refusal))?;
+            state_wait.set_state(&new, plan.levels).await?;
 
-        successors.owe(&user, new.id()).await?;
-        let tombstone =
-            json!({ "body": "This room has been replaced", "replacement_room": new.id() });
-        state_wait.send(&old, draft(&user, Kind::RoomTombstone, tombstone), None).await?;
-        new
+            successors.owe(&user, new.id()).await?;
+            let tombstone =
+                json!({ "body": "This room has been replaced", "replacement_room": new.id() });
+            state_wait.send(&old, draft(&user, Kind::RoomTombstone, tombstone), None).await?;
+            Ok::<_, MatrixError>(new)
+        };
+        let replaced = replaced.await;
+        let ended = unfinished.end(old.id(), &turn).await;
+        replaced.and_then(|new| ended.map(|()| new))?
     };
     aliases.move_all(old.id(), new.id(), age).await?;
     let carried = successors.carry_over(&user, new.id()).await;
@@ -99,6 +111,28 @@ pub(crate) async fn upgrade(
     }
     memberships.renew_introduction(new.id(), &user, &introduction).await?;
     carried.map(|()| Response::new(new.id().to_owned()))
+}
+
+/// A ban that no longer fits in an event goes without its reason.
+async fn send_copy(new: &Room, mut copy: Draft) -> wade_rooms::Result<()> {
+    match new.send(copy.clone(), None).await {
+        Err(Error::Malformed(Malformed::TooLarge)) if copy.stated_membership().is_some() => {
+            copy.content.remove("reason");
+            new.send(copy, None).await.map(drop)
+        }
+        sent => sent.map(drop),
+    }
+}
+
+/// Why the new room cannot have the old one's state.
+fn refusal(error: Error) -> MatrixError {
+    match error {
+        Error::Unauthorized(why) => MatrixError::bad_request(ErrorCode::InvalidRoomState, why),
+        Error::Malformed(Malformed::TooLarge) => MatrixError::too_large(
+            "An event of this room's state is too large to be copied. Shorten the one that has nearly 64 KiB.",
+        ),
+        error => error.into(),
+    }
 }
 
 /// Whoever may replace a room need not be allowed to close it.

@@ -10,7 +10,7 @@ use ruma::CanonicalJsonValue::{self, Array, Bool, Integer, Null, Object as Map, 
 
 use super::receipt::{MAX_PDU_BYTES, members_of};
 use crate::{
-    Malformed, Pdu, RoomVersion,
+    Malformed, Membership, Pdu, RoomVersion,
     canonical::{self, Object},
     escaping::unescape,
 };
@@ -64,11 +64,15 @@ pub(super) fn is_too_large_to_replace_state(pdu: &Pdu) -> bool {
     pdu.state_key().is_some() && is_too_large(pdu, ADDED_TO_A_REPLACEMENT)
 }
 
-/// For an event that we have signed. Here nothing is lost by refusing more than we must.
+/// For an event that we have signed. State takes no more margin than it needs, since an upgrade copies
+/// what others have signed.
 pub(crate) fn check_our_own(version: RoomVersion, pdu: &Pdu) -> Result<(), Malformed> {
     let is_label = |label: &CanonicalJsonValue| label.as_str().is_some();
     let are_labels = |labels| matches!(labels, Array(labels) if labels.iter().all(is_label));
-    if is_too_large(pdu, MARGIN) {
+    let may_be_countersigned =
+        matches!(pdu.membership(), Some(Membership::Invite | Membership::Join));
+    let is_final_state = pdu.state_key().is_some() && !may_be_countersigned;
+    if is_too_large(pdu, if is_final_state { ADDED_TO_A_REPLACEMENT } else { MARGIN }) {
         return Err(Malformed::TooLarge);
     } else if !pdu.content_field(LABELS).is_none_or(are_labels) {
         return Err(Malformed::because("its labels must be a list of different strings"));

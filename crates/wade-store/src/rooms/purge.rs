@@ -43,6 +43,7 @@ const BY_ID: &[&str] = &[
     "DELETE FROM stripped WHERE room_id = ?1",
     "DELETE FROM sent_joins WHERE room_id = ?1",
     "DELETE FROM unconfirmed_removals WHERE room_id = ?1",
+    "DELETE FROM unfinished_upgrades WHERE room_id = ?1",
     // A mark names rows and state nodes, which would be another room's if this one is joined again.
     "UPDATE memberships SET departure = NULL WHERE room_id = ?1",
 ];

@@ -1,12 +1,12 @@
 //! Old room versions, and replacing a room by a newer one.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use serde_json::{Value, json};
 use tokio::time::timeout;
 use wade_store::{Database, Sqlite};
 
-use crate::harness::{Server, User, World, escape, eventually, texts};
+use crate::harness::{Puppet, Server, User, World, escape, eventually, texts};
 
 async fn upgrade(user: &User, room: &str, version: &str) -> String {
     let body = json!({ "new_version": version });
@@ -299,4 +299,82 @@ async fn settings_follow_into_a_room_that_is_created_with_a_predecessor_despite_
     let followed =
         timeout(Duration::from_secs(3), eventually("the tag has followed", has_followed));
     followed.await.expect("a crash in createRoom leaves settings behind");
+}
+
+/// An upgrade notes this just before its tombstone.
+const FAULT_BEFORE_THE_TOMBSTONE: &str = "CREATE TRIGGER fault BEFORE INSERT ON carried_settings BEGIN SELECT RAISE(ABORT, 'fault'); END";
+
+async fn joined_rooms(user: &User) -> BTreeSet<String> {
+    texts(&user.get("/joined_rooms").await.ok()["joined_rooms"], "").into_iter().collect()
+}
+
+#[tokio::test]
+async fn an_upgrade_that_fails_leaves_its_user_in_no_second_room() {
+    let mut hub = World::on_sqlite().wade().await;
+    let ada = hub.user("ada").await;
+    let old = ada.create_public_room().await;
+    restart_after(&mut hub, FAULT_BEFORE_THE_TOMBSTONE).await;
+    let failure = ada.post(&format!("/rooms/{old}/upgrade"), json!({ "new_version": "12" })).await;
+    assert_ne!(failure.status, 200);
+    assert_eq!(joined_rooms(&ada).await, [old].into());
+}
+
+/// The faults leave the disk as a crash would that came before the tombstone.
+#[tokio::test]
+async fn the_room_of_an_upgrade_that_crashed_is_given_up_at_the_next_start() {
+    let mut hub = World::on_sqlite().wade().await;
+    let (ada, eve) = (hub.user("ada").await, hub.user("eve").await);
+    let old = ada.create_public_room().await;
+    let nobody_leaves = "CREATE TRIGGER stay BEFORE UPDATE ON memberships
+                         BEGIN SELECT RAISE(ABORT, 'fault'); END";
+    restart_after(&mut hub, nobody_leaves).await;
+    restart_after(&mut hub, FAULT_BEFORE_THE_TOMBSTONE).await;
+    let failure = ada.post(&format!("/rooms/{old}/upgrade"), json!({ "new_version": "12" })).await;
+    assert_ne!(failure.status, 200);
+    let half_made = joined_rooms(&ada).await.into_iter().find(|room| *room != old).unwrap();
+    restart_after(&mut hub, "DROP TRIGGER fault").await;
+    restart_after(&mut hub, "DROP TRIGGER stay").await;
+
+    let has_left = async || (!joined_rooms(&ada).await.contains(&half_made)).then_some(());
+    eventually("the room is given up", has_left).await;
+    assert_ne!(eve.try_join(&half_made, hub.name()).await.status, 200);
+    let new = upgrade(&ada, &old, "12").await;
+    hub.crash_and_restart().await;
+    assert_eq!(upgrade(&ada, &old, "12").await, new);
+    assert_eq!(joined_rooms(&ada).await, [old, new].into());
+}
+
+#[tokio::test]
+async fn an_upgrade_copies_state_that_nearly_fills_an_event_and_keeps_a_ban_that_overfills_one() {
+    let world = World::new();
+    let (hub, peer) = tokio::join!(world.wade(), Puppet::new(&world));
+    // Her name makes each copy longer than the original.
+    let ada = hub.user(&"a".repeat(200)).await;
+    let levels = json!({ "users": { &ada.id: 100, peer.user().as_str(): 100 } });
+    let options = json!({
+        "preset": "public_chat", "room_version": "10", "power_level_content_override": levels,
+    });
+    let old = ada.create_room(options).await;
+    peer.join(&old, hub.name()).await;
+    let eve = format!("@eve:{}", hub.name());
+    let topic = json!({ "topic": "x".repeat(64_400) });
+    let ban = json!({ "membership": "ban", "reason": "x".repeat(64_780) });
+    for (kind, key, content) in [("m.room.topic", "", &topic), ("m.room.member", &eve, &ban)] {
+        let mut event = peer.make_join(&old, hub.name()).await.ok()["event"].take();
+        let rules = &ada.state(&old).await[&("m.room.join_rules".into(), String::new())];
+        event["auth_events"].as_array_mut().unwrap().retain(|id| id != rules);
+        (event["type"], event["state_key"]) = (kind.into(), key.into());
+        event["content"] = content.clone();
+        let (id, pdu) = peer.sign(&json!({ "room_version": "10", "event": event }));
+        let body = json!({ "origin": peer.name(), "origin_server_ts": 1, "pdus": [pdu] });
+        peer.put(hub.name(), &format!("/_matrix/federation/v1/send/{kind}"), body.to_string())
+            .await
+            .ok();
+        ada.sees(&old, id.as_str()).await;
+    }
+
+    let new = upgrade(&ada, &old, "12").await;
+    assert_eq!(ada.content(&new, "m.room.topic").await.ok(), topic);
+    let copy = ada.content(&new, &format!("m.room.member/{eve}")).await.ok();
+    assert_eq!(copy, json!({ "membership": "ban" }));
 }
