@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc, thread::sleep, time::Duration};
 
 use parking_lot::Mutex;
-use rand::{random_bool, random_range};
+use rand::RngExt;
 use tokio::sync::oneshot;
 use wade_graph::{Event, EventIndex, Graph, Node, NodeId, Prefix, RoomState};
 use wade_lab_check::{GivenStates, history::Id};
@@ -13,7 +13,7 @@ use wade_store::{
 };
 
 use crate::{
-    kernel::{Process, now},
+    kernel::{Generator, Process, Purpose, draw, now},
     pdu::Pdu,
 };
 
@@ -278,7 +278,7 @@ impl Mounted {
 
     /// Fails once the process is dead, and by `chance` while the disk is erratic.
     fn risk(&self, chance: f64) -> Result<()> {
-        let is_unlucky = matches!(self.ailment(), Some(Ailment::Erratic)) && random_bool(chance);
+        let is_unlucky = matches!(self.ailment(), Some(Ailment::Erratic)) && befalls(chance);
         if is_unlucky || self.process.is_dead() {
             return Err(Error::Failed("input/output error".to_owned()));
         }
@@ -287,8 +287,8 @@ impl Mounted {
 
     /// The wait on either side of the instant at which a commit takes effect.
     fn sync(&self) -> Result<()> {
-        sleep(Duration::from_micros(random_range(100..4000)));
-        let trap = self.disk.state.lock().trap.take_if(|_| random_bool(0.2));
+        sleep(Duration::from_micros(draw(Purpose::DiskCommits, |rng| rng.random_range(100..4000))));
+        let trap = self.disk.state.lock().trap.take_if(|_| befalls(0.2));
         if trap.is_some_and(|sprung| sprung.send(()).is_ok()) {
             self.process.kill();
         }
@@ -296,11 +296,16 @@ impl Mounted {
     }
 }
 
+fn befalls(chance: f64) -> bool {
+    draw(Purpose::DiskFaults, |rng| rng.random_bool(chance))
+}
+
 impl Database for Mounted {
     fn query(&self, sql: &'static str, params: &[Value]) -> Result<Vec<Vec<Value>>> {
         // A page that is not cached, which lets a commit come between two reads.
-        if random_bool(0.02) {
-            sleep(Duration::from_micros(random_range(100..10_000)));
+        let wait = |rng: &mut Generator| rng.random_bool(0.02).then(|| rng.random_range(100..10_000));
+        if let Some(micros) = draw(Purpose::DiskReads, wait) {
+            sleep(Duration::from_micros(micros));
         }
         self.risk(0.01)?;
         self.disk.database.query(sql, params)

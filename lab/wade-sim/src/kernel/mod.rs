@@ -6,10 +6,12 @@
 
 #[expect(unsafe_code, reason = "it stands in for the C library; see journal/the-simulator.md")]
 mod calls;
+mod dice;
 mod process;
 mod scheduler;
 
 pub(crate) use self::{
+    dice::{Dice, Generator, hash_of},
     process::Process,
-    scheduler::{now, set_hiccups, start},
+    scheduler::{Purpose, draw, now, set_hiccups, start},
 };

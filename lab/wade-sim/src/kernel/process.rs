@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use super::now;
+use super::{hash_of, now, scheduler};
 
 thread_local! {
     static CURRENT: Cell<Option<&'static Process>> = const { Cell::new(None) };
@@ -33,6 +33,7 @@ impl Process {
     /// Makes the calling thread one of ours.
     pub(crate) fn adopt(&'static self) {
         CURRENT.set(Some(self));
+        scheduler::belong_to(hash_of(&self.name));
     }
 
     /// How far its wall clock is ahead.

@@ -5,15 +5,15 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{
         Mutex, PoisonError,
-        atomic::{AtomicU32, Ordering},
+        atomic::{AtomicU32, AtomicU64, Ordering},
     },
     time::Duration,
 };
 
-use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use rand::{Rng, RngExt};
 use rustix::thread::futex;
 
-use super::Process;
+use super::{Dice, Generator, Process};
 
 /// What a look at the clock costs, so that a loop which waits for the time to pass ends.
 const GLANCE: Duration = Duration::from_micros(1);
@@ -32,6 +32,25 @@ thread_local! {
 #[derive(Default)]
 pub(super) struct Thread {
     has_baton: AtomicU32,
+    owner: AtomicU64,
+}
+
+/// Tells apart the servers, whose threads draw from their own generators. All other threads have the default.
+type Owner = u64;
+
+/// Each server has a generator for each of these.
+#[derive(Clone, Copy, Hash, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Purpose {
+    /// Which server goes on, when several could.
+    NextOwner,
+    NextThread,
+    Preemptions,
+    Hiccups,
+    /// What the server itself takes for random.
+    Bytes,
+    DiskReads,
+    DiskCommits,
+    DiskFaults,
 }
 
 /// The address of a futex, or anything else that threads agree to wait on.
@@ -47,7 +66,7 @@ struct Waiter {
 }
 
 struct Scheduler {
-    rng: Xoshiro256PlusPlus,
+    dice: Dice<(Owner, Purpose)>,
     now: Duration,
     hiccups: f64,
     runnable: Vec<&'static Thread>,
@@ -65,7 +84,7 @@ fn with<T>(work: impl FnOnce(&mut Scheduler) -> T) -> T {
 /// Takes over the calling thread, and all that descend from it.
 pub(crate) fn start(seed: u64) {
     *SCHEDULER.lock().unwrap_or_else(PoisonError::into_inner) = Some(Scheduler {
-        rng: SeedableRng::seed_from_u64(seed),
+        dice: Dice::new(seed),
         now: Duration::ZERO,
         hiccups: 0.0,
         runnable: Vec::new(),
@@ -91,13 +110,28 @@ pub(crate) fn set_hiccups(chance: f64) {
     with(|scheduler| scheduler.hiccups = chance);
 }
 
+/// The calling thread draws from the generators of `owner` from now on, and so do those that it starts.
+pub(super) fn belong_to(owner: Owner) {
+    ME.get().inspect(|me| me.owner.store(owner, Ordering::Relaxed));
+}
+
+fn my_owner() -> Owner {
+    ME.get().map_or(Owner::default(), Thread::owner)
+}
+
+/// Draws from the calling server's generator for `purpose`.
+pub(crate) fn draw<T>(purpose: Purpose, draw: impl FnOnce(&mut Generator) -> T) -> T {
+    with(|scheduler| draw(scheduler.dice.of((my_owner(), purpose))))
+}
+
 pub(super) fn fill_randomly(bytes: &mut [u8]) {
-    with(|scheduler| scheduler.rng.fill_bytes(bytes));
+    draw(Purpose::Bytes, |rng| rng.fill_bytes(bytes));
 }
 
 pub(super) fn look_at_clock() -> Duration {
     if let Some(process) = Process::current() {
-        let hiccup = with(|Scheduler { rng, hiccups, now, .. }| {
+        let hiccup = with(|Scheduler { dice, hiccups, now, .. }| {
+            let rng = dice.of((my_owner(), Purpose::Hiccups));
             rng.random_bool(*hiccups).then(|| *now + LONGEST_HICCUP.mul_f64(rng.random()))
         });
         wait(None, hiccup.max(Some(process.paused_until())));
@@ -118,7 +152,7 @@ pub(super) fn wait(channel: Option<Channel>, deadline: Option<Duration>) {
 /// Wakes the threads that have waited longest, and says how many there were.
 pub(super) fn wake(channel: Channel, at_most: usize) -> usize {
     let woken = with(|scheduler| scheduler.wake(channel, at_most));
-    if with(|scheduler| scheduler.rng.random_ratio(1, PREEMPTIONS)) {
+    if draw(Purpose::Preemptions, |rng| rng.random_ratio(1, PREEMPTIONS)) {
         yield_now();
     }
     woken
@@ -143,9 +177,13 @@ fn switch(put_aside: impl FnOnce(&mut Scheduler, &'static Thread)) {
 impl Thread {
     /// A thread that may be chosen from now on, and must begin with [`Self::enter`].
     pub(super) fn announce() -> &'static Self {
-        let thread = Box::leak(Box::default());
+        let thread = Box::leak(Box::new(Self { owner: my_owner().into(), ..Self::default() }));
         with(|scheduler| scheduler.runnable.push(thread));
         thread
+    }
+
+    fn owner(&self) -> Owner {
+        self.owner.load(Ordering::Relaxed)
     }
 
     pub(super) fn enter(&'static self) {
@@ -206,6 +244,20 @@ impl Scheduler {
             self.release(ticket);
         }
         assert!(!self.runnable.is_empty(), "every thread waits for another");
-        self.runnable.swap_remove(self.rng.random_range(..self.runnable.len()))
+        let mut owners = Vec::from_iter(self.runnable.iter().map(|thread| thread.owner()));
+        owners.sort_unstable();
+        owners.dedup();
+        let owner = self.choose((owners[0], Purpose::NextOwner), &owners);
+        let theirs = (0..self.runnable.len()).filter(|&at| self.runnable[at].owner() == owner);
+        let at = self.choose((owner, Purpose::NextThread), &Vec::from_iter(theirs));
+        self.runnable.remove(at)
+    }
+
+    /// Draws nothing where there is no choice, so that a server which runs alone disturbs no other.
+    fn choose<T: Copy>(&mut self, generator: (Owner, Purpose), among: &[T]) -> T {
+        match among {
+            &[only] => only,
+            _ => among[self.dice.of(generator).random_range(..among.len())],
+        }
     }
 }

@@ -16,14 +16,14 @@ use std::{
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use percent_encoding::percent_decode;
-use rand::{RngExt, SeedableRng, rngs::StdRng};
+use rand::RngExt;
 use ruma::ServerName;
 use tokio::{sync::mpsc, time::sleep};
 use wade_lab_check::history::Id;
 use wade_net::Stream;
 
 pub(crate) use self::wire::Socket;
-use crate::kernel::{Process, now};
+use crate::kernel::{Dice, Process, hash_of, now};
 
 const LONGEST_STALL: Duration = Duration::from_secs(20);
 
@@ -79,6 +79,13 @@ pub(crate) enum Trouble {
     Slow(&'static [&'static str]),
 }
 
+/// Each route has a generator for each of these.
+#[derive(Clone, Copy, Hash, PartialEq, Eq, PartialOrd, Ord)]
+enum Purpose {
+    Delays,
+    Mishaps,
+}
+
 enum Fate {
     Arrives(Duration),
     /// The connection is reset after some of the bytes.
@@ -94,7 +101,7 @@ enum Fate {
 pub(crate) struct Network(Arc<Mutex<Links>>);
 
 struct Links {
-    rng: StdRng,
+    dice: Dice<(Route, Purpose)>,
     delays: BTreeMap<Route, Duration>,
     /// Each with its end.
     troubles: Vec<(Route, Trouble, Duration)>,
@@ -110,7 +117,7 @@ struct Links {
 impl Network {
     pub(crate) fn new(seed: u64) -> Self {
         Self(Arc::new(Mutex::new(Links {
-            rng: StdRng::seed_from_u64(seed),
+            dice: Dice::new(seed),
             delays: [(Route::Local, Duration::ZERO)].into(),
             troubles: Vec::new(),
             listeners: BTreeMap::new(),
@@ -189,17 +196,18 @@ impl Network {
         if !links.has_mishap(route, bytes) {
             return Fate::Arrives(at);
         }
-        match links.rng.random_range(0..8) {
+        let rng = links.dice.of((route, Purpose::Mishaps));
+        match rng.random_range(0..8) {
             0 => Fate::Vanishes,
-            1..=3 => Fate::Cut { at, after: links.rng.random_range(0..=bytes.len()) },
-            _ => Fate::Arrives(at + LONGEST_STALL.mul_f64(links.rng.random::<f64>().powi(2))),
+            1..=3 => Fate::Cut { at, after: rng.random_range(0..=bytes.len()) },
+            _ => Fate::Arrives(at + LONGEST_STALL.mul_f64(rng.random::<f64>().powi(2))),
         }
     }
 }
 
 impl Links {
     fn arrival(&mut self, route: Route) -> Duration {
-        let (now, rng) = (now(), &mut self.rng);
+        let (now, rng) = (now(), self.dice.of((route, Purpose::Delays)));
         self.troubles.retain(|&(.., end)| now < end);
         let blocks = self.troubles.iter().filter_map(|&(on, trouble, end)| {
             (on == route && matches!(trouble, Trouble::Blocked)).then_some(end)
@@ -223,12 +231,10 @@ impl Links {
     fn has_mishap(&mut self, route: Route, bytes: &[u8]) -> bool {
         self.troubles.iter().filter(|(on, ..)| *on == route).any(|(_, trouble, _)| match *trouble {
             Trouble::Blocked | Trouble::Slow(_) => false,
-            Trouble::Flaky(chance) => self.rng.random_bool(chance),
-            Trouble::Picky(taste) => endpoint(bytes).is_some_and(|endpoint| {
-                let mut hasher = DefaultHasher::new();
-                (taste, endpoint).hash(&mut hasher);
-                hasher.finish().is_multiple_of(3)
-            }),
+            Trouble::Flaky(chance) => self.dice.of((route, Purpose::Mishaps)).random_bool(chance),
+            Trouble::Picky(taste) => {
+                endpoint(bytes).is_some_and(|it| hash_of((taste, it)).is_multiple_of(3))
+            }
         })
     }
 }
