@@ -303,7 +303,8 @@ fn befalls(chance: f64) -> bool {
 impl Database for Mounted {
     fn query(&self, sql: &'static str, params: &[Value]) -> Result<Vec<Vec<Value>>> {
         // A page that is not cached, which lets a commit come between two reads.
-        let wait = |rng: &mut Generator| rng.random_bool(0.02).then(|| rng.random_range(100..10_000));
+        let wait =
+            |rng: &mut Generator| rng.random_bool(0.02).then(|| rng.random_range(100..10_000));
         if let Some(micros) = draw(Purpose::DiskReads, wait) {
             sleep(Duration::from_micros(micros));
         }

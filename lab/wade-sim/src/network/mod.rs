@@ -71,6 +71,8 @@ pub(crate) enum Api {
 pub(crate) enum Trouble {
     /// Nothing gets through, and what was sent arrives afterwards, as with TCP.
     Blocked,
+    /// Every write vanishes.
+    Severed,
     /// Each write has this chance of a mishap.
     Flaky(f64),
     /// Every request to a third of the endpoints has a mishap. The number picks which.
@@ -193,7 +195,9 @@ impl Network {
             links.residents.insert(from, to);
         }
         let at = links.arrival(route).max(links.withheld_until(route, bytes));
-        if !links.has_mishap(route, bytes) {
+        if links.troubles.iter().any(|it| it.0 == route && matches!(it.1, Trouble::Severed)) {
+            return Fate::Vanishes;
+        } else if !links.has_mishap(route, bytes) {
             return Fate::Arrives(at);
         }
         let rng = links.dice.of((route, Purpose::Mishaps));
@@ -230,7 +234,7 @@ impl Links {
 
     fn has_mishap(&mut self, route: Route, bytes: &[u8]) -> bool {
         self.troubles.iter().filter(|(on, ..)| *on == route).any(|(_, trouble, _)| match *trouble {
-            Trouble::Blocked | Trouble::Slow(_) => false,
+            Trouble::Blocked | Trouble::Severed | Trouble::Slow(_) => false,
             Trouble::Flaky(chance) => self.dice.of((route, Purpose::Mishaps)).random_bool(chance),
             Trouble::Picky(taste) => {
                 endpoint(bytes).is_some_and(|it| hash_of((taste, it)).is_multiple_of(3))

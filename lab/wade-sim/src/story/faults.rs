@@ -4,7 +4,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::{try_join, try_join_all};
-use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use rand::{
+    RngExt, SeedableRng,
+    rngs::StdRng,
+    seq::{IndexedRandom, IteratorRandom},
+};
 use tokio::{
     sync::Mutex,
     time::{sleep, timeout},
@@ -12,12 +16,14 @@ use tokio::{
 
 use super::{
     STORM, Twist, a_while,
+    people::Person,
     world::{FOUNDER, World},
 };
 use crate::{
     disk::Ailment,
     kernel::now,
     network::{Host, Trouble},
+    pdu::Pdu,
     server::{Loss, Manner, Server},
 };
 
@@ -54,6 +60,8 @@ pub(super) enum Fault {
     EmptyDisk,
     /// Only newcomers reach the server for a while, and then its disk goes.
     LossAfterIsolation,
+    /// All that the server sends for a while vanishes, but for one event. Then its disk goes back.
+    LostParents,
     /// The server is gone for good, and either refuses connections or never answers.
     Death,
     /// The server's requests for the room's state are held up.
@@ -105,6 +113,9 @@ pub(super) async fn strike(
     }
     if world.has(Twist::Quarrel) {
         plan.extend([(); 4].map(|()| (Fault::Partition, rng.random_range(..machines.len()))));
+    }
+    if world.has(Twist::LostParents) {
+        plan.extend([(); 4].map(|()| (Fault::LostParents, rng.random_range(..machines.len()))));
     }
     let slow = (1..machines.len()).filter(|_| world.has(Twist::Forgery));
     let slow = slow.map(|host| {
@@ -211,6 +222,7 @@ impl Strike<'_> {
                 }
                 return server.destroy();
             }
+            Fault::LostParents => return self.destroy_parents(&everyone).await,
             Fault::LossAfterIsolation => {
                 let members = world.people.iter().filter(|it| !it.joins.borrow().is_empty());
                 let members = members.map(|member| member.client.host);
@@ -231,6 +243,45 @@ impl Strike<'_> {
         Ok(())
     }
 
+    /// The event that gets out goes to some of the witnesses, as a transaction would that had been under way.
+    async fn destroy_parents(mut self, everyone: &[Host]) -> Result<()> {
+        let (world, server, outage) = (self.world, self.server, self.length);
+        let is_here = |it: &&Person| it.client.host == server.host && it.picture.borrow().is_joined;
+        let Some(speaker) = world.people.iter().find(is_here) else { return Ok(()) };
+        let (cut, before) = (now(), server.disk().events(&world.room)?);
+        self.length = Duration::from_secs(self.rng.random_range(2..20));
+        self.afflict(&[server.host], everyone, Trouble::Severed);
+        // Otherwise it hears of others' events meanwhile, and its own have parents that survive too.
+        if self.rng.random() {
+            self.afflict(everyone, &[server.host], Trouble::Severed);
+        }
+        let speak = async {
+            speaker.remark(world).await.ok();
+            sleep(self.length / 2).await;
+            speaker.remark(world).await.ok();
+        };
+        timeout(self.length * 3 / 4, speak).await.ok();
+        self.length = outage;
+        if self.is_spared(Fault::LostParents) {
+            return self.reboot(None).await;
+        }
+
+        server.crash();
+        let after = server.disk().events(&world.room)?;
+        let is_new = |pdu: &&Pdu| !before.all().any(|it| it.id() == pdu.id());
+        let made = after.stored.iter().filter(is_new).filter(|it| it.origin() == Some(server.host));
+        let survivor = Vec::from_iter(made.skip(1).choose(&mut self.rng).cloned());
+        let mut readers = world.witnesses();
+        readers.retain(|&host| {
+            let is_theirs = |it: &Pdu| it.origin() == Some(host) && it.is_join_of(&it.sender);
+            let is_in = [&before, &after].iter().all(|held| held.in_state().any(is_theirs));
+            host != server.host && is_in && self.rng.random_bool(0.7)
+        });
+        world.count_many("parents destroyed", (!survivor.is_empty() && !readers.is_empty()).into());
+        let pushes = try_join_all(readers.iter().map(|&to| world.push(server.host, to, &survivor)));
+        try_join(self.reboot(Some(cut)), pushes).await.map(drop)
+    }
+
     /// The promises hold only while there is an honest witness, so the last one keeps its disk. It
     /// may be given an old one among Wade servers, which remind it of what it has forgotten.
     fn is_spared(&self, fault: Fault) -> bool {
@@ -240,7 +291,7 @@ impl Strike<'_> {
         let is_needed = is_last || host == FOUNDER && !world.has(Twist::Deaths);
         match fault {
             Fault::Death | Fault::EmptyDisk => is_needed || world.is_rogue(host),
-            Fault::OldDisk | Fault::LossAfterIsolation => {
+            Fault::OldDisk | Fault::LossAfterIsolation | Fault::LostParents => {
                 is_needed && (has_plain || host != FOUNDER) || world.is_rogue(host)
             }
             _ => false,

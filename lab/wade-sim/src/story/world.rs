@@ -11,6 +11,10 @@ use std::{
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
 use rand::{RngExt, rngs::StdRng};
+use ruma::{
+    MilliSecondsSinceUnixEpoch, ServerName, TransactionId,
+    api::federation::transactions::send_transaction_message::v1 as send,
+};
 use wade_lab_check::history::Id;
 use wade_net::{Limits, Transport};
 
@@ -22,8 +26,9 @@ use super::{
 use crate::{
     client::Client,
     kernel::Process,
-    network::{Host, Network},
+    network::{Host, Network, name_of},
     outcome::Tally,
+    pdu::Pdu,
     server::{Manner, Server, Thresholds},
 };
 
@@ -32,6 +37,9 @@ pub(super) const FOUNDER: Host = 0;
 
 /// For the answers to requests that are sent [as a peer](World::as_peer).
 pub(super) const ANSWERS: Limits = Limits::up_to(8 << 20);
+
+/// The most events in a transaction.
+const MAX_PDUS: usize = 50;
 
 /// An event whose ID a client was given.
 #[derive(Clone)]
@@ -175,6 +183,19 @@ impl World {
         let network = Some(self.network.access(None, Process::new("auditor")));
         let identity = Arc::new(self.servers.get(host).unwrap_or(&self.latecomer).identity()?);
         Ok(Transport::new(identity, wade_net::Settings { network, ..Default::default() })?)
+    }
+
+    /// Sends `events` [as a peer](Self::as_peer) to a server, which may be down or refuse them.
+    pub(super) async fn push(&self, from: Host, to: Host, events: &[Pdu]) -> Result<()> {
+        let (us, them) = (ServerName::parse(name_of(from))?, ServerName::parse(name_of(to))?);
+        for some in events.chunks(MAX_PDUS) {
+            let time = MilliSecondsSinceUnixEpoch::now();
+            let mut request = send::Request::new(TransactionId::new(), us.clone(), time);
+            request.pdus = some.iter().map(|pdu| pdu.json.clone()).collect();
+            let answer = self.as_peer(from)?.send_within(&them, request, ANSWERS).await;
+            tracing::info!("{us} pushes {} events to {them}: {:?}", some.len(), answer.err());
+        }
+        Ok(())
     }
 
     pub(super) fn path(&self, rest: &str) -> String {

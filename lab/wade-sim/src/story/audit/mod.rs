@@ -161,7 +161,7 @@ async fn a_removed_user_is_not_heard(world: &World, members: &[&Person]) -> Resu
     let Some(rogue) = &world.rogue else { return Ok(()) };
     let spam = [rogue.evade_removal(world)?];
     for Person { client, .. } in members {
-        rogue.push(world, client.host, &spam).await?;
+        world.push(rogue.host, client.host, &spam).await?;
     }
     sleep(FETCHING).await;
     for Person { client, picture, .. } in members {
