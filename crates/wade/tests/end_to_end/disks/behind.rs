@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::{copy_disk, go_back_to};
+use super::{copy_disk, go_back_to, keep_only_the_key};
 use crate::{
     harness::{Gate, Server, Speaks, User, World, eventually},
     joining::has_membership,
@@ -123,6 +123,22 @@ async fn a_restored_room_without_other_servers_waits_only_a_while_and_only_if_it
     scene.home.set("federation.restored_wait_s", 1).crash_and_restart().await;
     let say = async || (scene.bob.try_say(&own, "Just me").await.status == 200).then_some(());
     eventually("Bob may speak", say).await;
+}
+
+#[tokio::test]
+async fn a_restored_room_whose_only_peer_has_lost_it_waits_like_one_without_other_servers() {
+    for hub_speaks in [Speaks::Wade, Speaks::PlainMatrix] {
+        let mut scene = Scene::new(hub_speaks).await;
+        scene.restore().await;
+        keep_only_the_key(&mut scene.hub).await;
+        scene.gate.release();
+        scene.is_refused().await;
+
+        scene.home.set("federation.restored_wait_s", 1).crash_and_restart().await;
+
+        let say = async || (scene.bob.try_say(&scene.room, "Hi").await.status == 200).then_some(());
+        eventually("Bob may speak", say).await;
+    }
 }
 
 #[tokio::test]
