@@ -2,7 +2,7 @@
 
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, server_name};
 use serde_json::json;
-use wade_graph::Trust;
+use wade_graph::{RoomVersion, Trust};
 
 use super::{ada_says, is_given, is_sent, joined_partially};
 use crate::{
@@ -75,6 +75,32 @@ fn a_server_whose_leave_the_resident_hid_is_given_no_other_servers_message_until
     assert!(server.engine.status().awaits_witnesses);
     assert!(!is_given(&server, "rogue", &secret) && !is_given(&server, "rogue", &parent));
     assert_eq!(is_sent(&server, "rogue", &secret), [false; 2]);
+}
+
+/// Eve's old topic cites her join, and that cites the old levels. So the fork's resolution replays her join,
+/// while her ban is omitted. Her join may claim any depth.
+#[test]
+fn a_fork_of_two_moderators_does_not_bring_back_a_member_whose_ban_is_omitted() {
+    const EVE: &str = "@eve:far";
+    for eves_depth in [10, 1000] {
+        let mut model = Model::new(RoomVersion::V12, 1);
+        model.add(member(MALLORY, MALLORY, "join"));
+        model.add(model.levels(FOUNDER, json!({MALLORY: 50, EVE: 50})));
+        model.add_at_depth(member(EVE, EVE, "join"), eves_depth);
+        model.add(topic(EVE, "Mine"));
+        model.add_at_depth(member(FOUNDER, EVE, "ban"), 12);
+        let mut server = ada_joins(&mut model);
+        let (fork, start) = (model.heads(), model.order.len());
+        model.add_after(model.levels(FOUNDER, json!({MALLORY: 60})), &fork, &[]);
+        model.add_after(topic(MALLORY, "Ours"), &fork, &[]);
+        follow(&mut server, &model, start);
+
+        let said = ada_says(&mut model, &mut server);
+
+        assert!(server.engine.status().state.is_partial());
+        assert!(!server.engine.status().destinations.contains(server_name!("far")));
+        assert_eq!(is_sent(&server, "far", &said), [false; 2]);
+    }
 }
 
 /// Partial state omits the ban, so the join looks just like a new user's. Synapse takes it too.
