@@ -13,7 +13,7 @@ use crate::{
     engine::{Engine, may_be_secret_below},
 };
 
-/// The field that marks a message which some sync may have passed over. It stays, for those who fill that gap.
+/// The field that marks a message which some sync may have passed over, or given blank. It stays, for those who fill that gap.
 pub(crate) fn withheld_field(message: EventIndex) -> String {
     format!("early readers {}", message.0)
 }
@@ -50,7 +50,7 @@ impl Engine {
             && self.restrictions.held().rejected.has_a_removal_on(&self.identity.server_name)
     }
 
-    fn mark_withheld(&mut self, message: EventIndex) {
+    pub(crate) fn mark_withheld(&mut self, message: EventIndex) {
         let room = self.cache().number;
         self.buffer.batch.set_room_field(room, &withheld_field(message), &Withheld::V1);
     }

@@ -116,6 +116,9 @@ impl Engine {
         if let Some(row) = self.row_of(index)?.filter(|row| row.display != Display::Hidden) {
             // Clients have it blank, and no timeline may repeat it.
             self.gap_notices.owe(row.log_index);
+            if event.state_key().is_none() {
+                self.mark_withheld(index);
+            }
             if !had_target && event.state_key().is_none() {
                 // Bridges have a message blank, and were not given a redaction without a target at all.
                 self.buffer.batch.add_reinstatement(self.buffer.cache.number, row.log_index);
