@@ -30,6 +30,8 @@ impl Notifier {
     pub(crate) fn report(&self, room: &RoomId, before: Option<&Status>, now: &Status) {
         let nobody = Destinations::default();
         self.by_server.follow(room, before.map_or(&nobody, |b| &b.destinations), &now.destinations);
+        // No worker can find a room until it is established, so what was reported until then is lost.
+        let before = before.filter(|before| before.is_established() == now.is_established());
         // A change of state may have changed the ACL.
         let may_reach_others = before.is_none_or(|before| {
             before.state != now.state

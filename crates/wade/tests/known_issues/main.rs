@@ -406,6 +406,7 @@ fixed! { encryption:
 }
 
 fixed! { clients:
+    a_redacted_invite_does_not_leave_a_newcomers_state_interim,
     a_running_client_gets_a_message_that_first_came_blank_from_a_newcomer,
     a_user_with_full_push_rules_can_join_an_upgraded_room,
     a_repeated_join_does_not_mute_an_upgraded_room_again,
@@ -433,8 +434,6 @@ fixed! { clients:
 }
 
 known_issues! { client_views:
-    a_redacted_invite_does_not_leave_a_newcomers_state_interim
-        => "stays flagged as interim",
     a_lazy_client_learns_of_a_ban_that_has_expired
         => "the client is wrong about ['@carol', '@eve']",
     the_gap_of_a_room_that_was_held_back_has_its_messages
