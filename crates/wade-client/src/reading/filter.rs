@@ -1,11 +1,16 @@
 //! What a client's filter lets through.
 
+use std::sync::Arc;
+
 use ruma::{
     OwnedRoomId, OwnedUserId, RoomId, UserId,
     api::client::filter::{RoomEventFilter, UrlFilter},
 };
 use serde::Deserialize;
-use wade_graph::Pdu;
+use wade_graph::{Event, Pdu};
+use wade_rooms::Result;
+
+use super::Viewer;
 
 pub(crate) fn allows_room(
     rooms: Option<&[OwnedRoomId]>,
@@ -32,6 +37,16 @@ pub(crate) fn allows_event(filter: &RoomEventFilter, event: &Pdu) -> bool {
         && allows_sender(filter.senders.as_deref(), &filter.not_senders, event.sender())
         && allows_type(filter.types.as_deref(), &filter.not_types, event.type_name())
         && filter.url_filter.is_none_or(|url| (url == UrlFilter::EventsWithUrl) == has_url(event))
+}
+
+impl Viewer {
+    /// [`allows_event`] for a stored event, which may have content that the user is not shown.
+    pub(crate) fn passes(&self, filter: &RoomEventFilter, event: &Arc<Event>) -> Result<bool> {
+        if filter.url_filter.is_none() {
+            return Ok(allows_event(filter, event));
+        }
+        Ok(allows_event(filter, &self.unless_erased(self.view.shown(event.clone())?.event)?.pdu))
+    }
 }
 
 pub(crate) fn allows_every_event(filter: &RoomEventFilter) -> bool {

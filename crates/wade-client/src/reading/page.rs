@@ -5,7 +5,7 @@ use std::ops::Range;
 use ruma::api::{Direction, client::filter::RoomEventFilter};
 use wade_rooms::{Display, LogEntry, LogIndex, Result};
 
-use super::{Viewer, allows_event};
+use super::Viewer;
 
 /// Bounds on what one request may cost. A page that meets one is short, and says where to go on.
 pub(super) const MAX_SKIPPED: usize = 1000;
@@ -39,7 +39,7 @@ impl Viewer {
                 let place = entry.log_index;
                 if skipped == MAX_SKIPPED || bytes > MAX_BYTES {
                     return Ok(Page { entries, rest: Some(range) });
-                } else if !allows_event(scan.filter, &entry.event) || !self.may_see(&entry)? {
+                } else if !self.passes(scan.filter, &entry.event)? || !self.may_see(&entry)? {
                     skipped += 1;
                 } else if entries.len() == scan.limit {
                     return Ok(Page { entries, rest: Some(range) });

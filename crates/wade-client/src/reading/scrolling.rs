@@ -6,7 +6,7 @@ use ruma::api::{Direction, client::filter::RoomEventFilter};
 use wade_rooms::{HistoryIndex, HistoryPage, Result, Scroll};
 
 use super::{
-    Viewer, allows_event,
+    Viewer,
     page::{MAX_BYTES, MAX_SKIPPED, ROWS_PER_READ},
 };
 
@@ -27,7 +27,7 @@ impl Viewer {
             for (index, entry) in read.entries {
                 if skipped == MAX_SKIPPED || bytes > MAX_BYTES {
                     return Ok(HistoryPage { entries, rest: Some(range) });
-                } else if !allows_event(filter, &entry.event) || !self.may_see(&entry)? {
+                } else if !self.passes(filter, &entry.event)? || !self.may_see(&entry)? {
                     skipped += 1;
                 } else if entries.len() == limit {
                     return Ok(HistoryPage { entries, rest: Some(range) });

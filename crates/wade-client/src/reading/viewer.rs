@@ -171,7 +171,7 @@ impl Viewer {
         Ok(shown)
     }
 
-    fn unless_erased(&self, event: Arc<Event>) -> Result<Arc<Event>> {
+    pub(super) fn unless_erased(&self, event: Arc<Event>) -> Result<Arc<Event>> {
         Ok(if self.is_erased(&event)? { self.view.without_content(&event) } else { event })
     }
 

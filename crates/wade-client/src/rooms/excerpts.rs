@@ -13,7 +13,7 @@ use wade_rooms::{Cut, Excerpt, Links, LogEntry, Order, Room, View};
 use wade_store::{Batch, Store};
 
 use crate::{
-    reading::{Bookmark, Token, Viewer, allows_event},
+    reading::{Bookmark, Token, Viewer},
     session::Session,
 };
 
@@ -174,8 +174,9 @@ impl Side {
         let (session, filter) = (session.clone(), filter.clone());
         let entries = room.read(move |view| -> Result<_> {
             let (viewer, mut entries) = (Viewer::new(view, session)?, Vec::new());
-            for event in events.iter().filter(|event| allows_event(&filter, event)) {
-                if let Some(entry) = view.entry_of(event.index)?
+            for event in &events {
+                if viewer.passes(&filter, event)?
+                    && let Some(entry) = view.entry_of(event.index)?
                     && viewer.may_see(&entry)?
                 {
                     entries.push(entry);

@@ -10,7 +10,7 @@ use ruma::{OwnedRoomId, OwnedUserId, RoomId, UserId};
 use tokio::time::{sleep, timeout};
 use wade_graph::{Draft, Membership, Slot};
 use wade_http::Result;
-use wade_rooms::{Error, Room, Rooms};
+use wade_rooms::{Error, Room, Rooms, View};
 use wade_store::{Batch, Store, unannounced_profiles::UnannouncedProfile};
 use wade_tasks::{Backoff, Turns, spawn_worker};
 
@@ -115,7 +115,11 @@ impl ProfileAnnouncer {
     async fn send(&self, room: &Room, user: &UserId) -> Result<()> {
         let slot = Slot::member(user);
         loop {
-            let old = room.read(move |view| view.status().state.known().event(view, slot)).await?;
+            let shown = move |view: &View| {
+                let stored = view.status().state.known().event(view, slot)?;
+                stored.map(|it| view.shown(it)).transpose()
+            };
+            let old = room.read(shown).await?.map(|shown| shown.event);
             let Some(old) = old.filter(|old| old.membership() == Some(Membership::Join)) else {
                 return Ok(());
             };

@@ -406,6 +406,7 @@ fixed! { encryption:
 }
 
 fixed! { clients:
+    a_redacted_event_is_not_judged_by_its_content,
     a_redacted_invite_does_not_leave_a_newcomers_state_interim,
     a_running_client_gets_a_message_that_first_came_blank_from_a_newcomer,
     a_user_with_full_push_rules_can_join_an_upgraded_room,
@@ -444,8 +445,6 @@ known_issues! { client_views:
         => "num_live is 2 for 1 new events; num_live is 1 for 3 new events",
     a_suspended_user_can_redact_by_send
         => "redacting his own message gives 403 M_USER_SUSPENDED",
-    a_redacted_event_is_not_judged_by_its_content
-        => "the name never reached the room; contains_url gives an event without a URL",
     an_expired_mention_is_not_counted
         => "an expired mention counts (1, 1), and after a restart (0, 0)",
 }
