@@ -42,6 +42,8 @@ impl StateUpdate {
         }
         if let Some(at_since) = window.at_since.filter(|_| !is_comparable) {
             plan.correct(at_since)?;
+        } else if plan.may_have_expired_members()? {
+            plan.renew_expired_members()?;
         }
         for entry in window.changed_content()? {
             plan.add_content_change(entry)?;
@@ -200,6 +202,30 @@ impl<'w> Plan<'w> {
             }
         }
         Ok(())
+    }
+
+    /// Whether a lazy client may have members from a token whose mark has expired. It keeps those, though
+    /// it is given the room afresh. Sliding sync has the client drop such a room.
+    fn may_have_expired_members(&self) -> Result<bool> {
+        let Window { ask, at_since, .. } = self.window;
+        let is_expired =
+            at_since.is_none() && self.view.status().horizon.shown_from > LogIndex::MIN;
+        let Some(since) = ask.position().filter(|_| is_expired) else { return Ok(false) };
+        if !ask.is_lazy() || ask.required_state.is_some() {
+            return Ok(false);
+        }
+        let Some(record) = self.view.membership(&ask.session.user_id)? else { return Ok(false) };
+        let member = self.end.known().event(self.view, Slot::member(&ask.session.user_id))?;
+        let first_join = self.view.first_join_of_stay(member.clone())?;
+        let is_first_join = first_join.map(|it| it.index) == member.map(|it| it.index);
+        Ok(record.position <= since || record.departure.is_some() || !is_first_join)
+    }
+
+    /// A partial state omits the members, so the client is brought to the last one that was full.
+    fn renew_expired_members(&mut self) -> Result<()> {
+        let ends = self.view.recent_ends_for(&self.window.ask.session.user_id)?;
+        let states = ends.iter().map(|end| end.state).chain([self.end]);
+        self.renew_members(states.rev().find(|it| !it.is_partial()).unwrap_or(self.end))
     }
 
     /// Where the user last stopped being joined.

@@ -406,6 +406,7 @@ fixed! { encryption:
 }
 
 fixed! { clients:
+    a_lazy_client_learns_of_a_ban_that_has_expired,
     a_redacted_event_is_not_judged_by_its_content,
     a_redacted_invite_does_not_leave_a_newcomers_state_interim,
     a_running_client_gets_a_message_that_first_came_blank_from_a_newcomer,
@@ -435,8 +436,6 @@ fixed! { clients:
 }
 
 known_issues! { client_views:
-    a_lazy_client_learns_of_a_ban_that_has_expired
-        => "the client is wrong about ['@carol', '@eve']",
     the_gap_of_a_room_that_was_held_back_has_its_messages
         => "the sync and its gap have 3 of 8 messages",
     sliding_sync_repeats_no_event_after_a_restart

@@ -40,6 +40,15 @@ impl View {
         Ok(None)
     }
 
+    /// The join that began the stay which `member` is part of. `None` if that is no join.
+    pub fn first_join_of_stay(&self, mut member: Option<Arc<Event>>) -> Result<Option<Arc<Event>>> {
+        let mut first = None;
+        while let Some(join) = member.filter(|it| it.membership() == Some(Membership::Join)) {
+            member = self.member_line(first.insert(join).clone(), 2)?.into_iter().nth(1);
+        }
+        Ok(first)
+    }
+
     /// Whether stored events lead from `message` back to `member`. A guessed state does not show that by having it.
     pub(super) fn is_seen_to_follow(&self, message: &Event, member: Entry) -> Result<bool> {
         Ok(ancestry::descends(self, message, &self.event(member.event)?.pdu)? == Descent::Yes)
@@ -47,10 +56,9 @@ impl View {
 
     /// Whether stored events lead from `message` back to the join that began the stay which `join` is part of.
     pub(super) fn is_seen_to_follow_stay(&self, message: &Pdu, join: Entry) -> Result<bool> {
-        let line = self.member_line(self.event(join.event)?, usize::MAX)?;
-        let stay = line.iter().take_while(|it| it.membership() == Some(Membership::Join));
-        let Some(first) = stay.last() else { return Ok(false) };
-        Ok(ancestry::plausibly_descends(self, message, first)? == Descent::Yes)
+        let first = self.first_join_of_stay(Some(self.event(join.event)?))?;
+        let Some(first) = first else { return Ok(false) };
+        Ok(ancestry::plausibly_descends(self, message, &first)? == Descent::Yes)
     }
 
     /// Whether `message` is seen to follow a removal that ends `join` and closes the message. A user can seem to have
