@@ -406,6 +406,10 @@ fixed! { encryption:
 }
 
 fixed! { clients:
+    a_lazy_client_learns_of_a_ban_that_has_expired,
+    a_redacted_event_is_not_judged_by_its_content,
+    a_redacted_invite_does_not_leave_a_newcomers_state_interim,
+    a_running_client_gets_a_message_that_first_came_blank_from_a_newcomer,
     a_user_with_full_push_rules_can_join_an_upgraded_room,
     a_repeated_join_does_not_mute_an_upgraded_room_again,
     a_preview_names_no_image_that_the_cache_has_dropped,
@@ -432,12 +436,6 @@ fixed! { clients:
 }
 
 known_issues! { client_views:
-    a_redacted_invite_does_not_leave_a_newcomers_state_interim
-        => "stays flagged as interim",
-    a_running_client_gets_a_message_that_first_came_blank_from_a_newcomer
-        => "has the message only blank",
-    a_lazy_client_learns_of_a_ban_that_has_expired
-        => "the client is wrong about ['@carol', '@eve']",
     the_gap_of_a_room_that_was_held_back_has_its_messages
         => "the sync and its gap have 3 of 8 messages",
     sliding_sync_repeats_no_event_after_a_restart
@@ -446,8 +444,6 @@ known_issues! { client_views:
         => "num_live is 2 for 1 new events; num_live is 1 for 3 new events",
     a_suspended_user_can_redact_by_send
         => "redacting his own message gives 403 M_USER_SUSPENDED",
-    a_redacted_event_is_not_judged_by_its_content
-        => "the name never reached the room; contains_url gives an event without a URL",
     an_expired_mention_is_not_counted
         => "an expired mention counts (1, 1), and after a restart (0, 0)",
 }
