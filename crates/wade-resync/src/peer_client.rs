@@ -36,6 +36,7 @@ use wade_rooms::{Room, RoomLocks};
 use wade_store::Store;
 
 pub(crate) use self::question::STEPS_BEFORE_ASKING_FOR_ALL;
+pub(crate) use self::state::events_at_join;
 #[cfg(any(test, fuzzing))]
 pub(crate) use self::state_ids::Answer as StateIdsAnswer;
 use self::{backlogs::Backlogs, overload::Overload};

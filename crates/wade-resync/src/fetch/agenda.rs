@@ -31,13 +31,26 @@ impl Agenda {
         self.in_order.first().map(|&(due, _)| due)
     }
 
+    pub(super) fn next_due_among<'a>(
+        &self,
+        events: impl Iterator<Item = &'a OwnedEventId>,
+    ) -> Option<Instant> {
+        self.first_among(events).map(|(due, _)| due)
+    }
+
+    fn first_among<'a>(
+        &self,
+        events: impl Iterator<Item = &'a OwnedEventId>,
+    ) -> Option<(Instant, &'a OwnedEventId)> {
+        events.filter_map(|event| Some((*self.by_event.get(event)?, event))).min()
+    }
+
     pub(super) fn pop_due_among<'a>(
         &mut self,
         now: Instant,
         events: impl Iterator<Item = &'a OwnedEventId>,
     ) -> Option<OwnedEventId> {
-        let listed = events.filter_map(|event| Some((*self.by_event.get(event)?, event)));
-        let (_, event) = listed.min().filter(|&(due, _)| due <= now)?;
+        let (_, event) = self.first_among(events).filter(|&(due, _)| due <= now)?;
         self.remove(event);
         Some(event.clone())
     }

@@ -7,7 +7,8 @@
 //! answers first ends the search.
 //!
 //! Events whose keys are lost can be had only with the state at the join, and only from a witness.
-//! Until then any other state that has many of them is unusable. So the join and its parents go first.
+//! Until then any other state that has many of them is unusable. So the join and its parents go first,
+//! until the last of their states is known, and never wait for a request about another event (ruling 33).
 //!
 //! Under full state, the room takes a state from before our join as it is only from the resident and from the
 //! most powerful moderator. Any other's costs several resolutions, and may be refused though it is true. So once
@@ -30,6 +31,7 @@ use self::{
     search::{FIRST_TIMEOUT, Search},
 };
 use super::{agenda::Agenda, sources::Sources};
+use crate::peer_client::events_at_join;
 
 /// An event needs no state if its parents arrive, which costs far less than a plain server's answer.
 pub(super) const PARENTS_MAY_COME: Duration = Duration::from_secs(2);
@@ -176,8 +178,13 @@ impl StateSearches {
 
     /// When to give [`Input::Woke`].
     pub(super) fn next_due(&self) -> Option<Instant> {
-        let free = Self::LANES.into_iter().filter(|&lane| self.has_room(lane));
-        free.filter_map(|lane| self.agendas[lane as usize].next_due()).min()
+        let due_in = |lane: Lane| {
+            let agenda = &self.agendas[lane as usize];
+            let at_join = agenda.next_due_among(self.events_at_join());
+            let at_join = at_join.filter(|_| self.has_room_at_join(lane));
+            at_join.into_iter().chain(agenda.next_due().filter(|_| self.has_room_for_any(lane)))
+        };
+        Self::LANES.into_iter().flat_map(due_in).min()
     }
 
     pub(super) fn awaits_first_state(&self) -> bool {
@@ -234,27 +241,45 @@ impl StateSearches {
             effects.extend(calls.map(Effect::Call));
             let soundings = std::iter::from_fn(|| self.roll_calls[lane as usize].sounding.next());
             effects.extend(soundings.map(|(server, event)| Effect::Sound(server, event)));
-            while self.has_room(lane)
-                && let Some(event) = self.pop_due(now, lane)
-            {
+            while let Some(event) = self.pop_due(now, lane) {
                 effects.extend(self.attempt(now, lane, event, sources).map(Effect::Ask));
             }
         }
         effects
     }
 
-    /// The join and its parents get every second turn, but not all. If nobody knows their state,
-    /// it may yet be worked out from an older one.
+    /// For the first state the join and its parents get every second turn, but not all. If nobody knows
+    /// their state, it may yet be worked out from an older one. After that they get every turn that is due.
     fn pop_due(&mut self, now: Instant, lane: Lane) -> Option<OwnedEventId> {
-        let resync = self.resync.iter().filter(|_| self.is_joins_turn[lane as usize]);
-        let at_join = resync.flat_map(|it| it.join_parents.iter().chain([&it.join]));
+        let goes_first = self.has_room_at_join(lane)
+            && (self.is_joins_turn[lane as usize] || !self.awaits_first_state);
+        let may_be_any = self.has_room_for_any(lane);
+        let at_join = self.resync.iter().filter(|_| goes_first).flat_map(events_at_join);
         let agenda = &mut self.agendas[lane as usize];
-        agenda.pop_due_among(now, at_join).or_else(|| agenda.pop_due(now))
+        agenda.pop_due_among(now, at_join).or_else(|| may_be_any.then(|| agenda.pop_due(now))?)
     }
 
-    fn has_room(&self, lane: Lane) -> bool {
-        let at_once = if lane == Lane::Plain && !self.awaits_first_state { AT_ONCE } else { 1 };
-        self.in_flight[lane as usize].len() < at_once
+    fn at_once(&self, lane: Lane) -> usize {
+        if lane == Lane::Plain && !self.awaits_first_state { AT_ONCE } else { 1 }
+    }
+
+    /// Requests about other events do not count, since those may be waiting for the state at the join.
+    fn has_room_at_join(&self, lane: Lane) -> bool {
+        let counts = |event: &&OwnedEventId| self.awaits_first_state || self.is_at_join(event);
+        self.in_flight[lane as usize].iter().filter(counts).count() < self.at_once(lane)
+    }
+
+    /// After the first state, other events wait while that of a parent of the join is likely to come.
+    fn has_room_for_any(&self, lane: Lane) -> bool {
+        let parents = self.resync.iter().flat_map(|it| &it.join_parents);
+        let mut searches = parents.filter_map(|parent| self.searches.get(parent));
+        self.in_flight[lane as usize].len() < self.at_once(lane)
+            && (self.awaits_first_state || !searches.any(Search::is_promising))
+    }
+
+    fn seeks_state_at_join(&self, now: Instant) -> bool {
+        let mut searches = self.events_at_join().filter_map(|event| self.searches.get(event));
+        searches.any(|search| !search.is_overdue(now))
     }
 
     fn is_join(&self, event: &EventId) -> bool {
@@ -265,9 +290,17 @@ impl StateSearches {
         self.resync.as_ref().is_some_and(|resync| resync.join_parents.contains(event))
     }
 
+    fn events_at_join(&self) -> impl Iterator<Item = &OwnedEventId> {
+        self.resync.iter().flat_map(events_at_join)
+    }
+
+    fn is_at_join(&self, event: &OwnedEventId) -> bool {
+        self.events_at_join().any(|it| it == event)
+    }
+
     /// Whether the state before `event` would be the first, though it is not the one at the join.
     fn is_premature(&self, event: &OwnedEventId) -> bool {
-        self.awaits_first_state && !self.is_join(event) && !self.is_join_parent(event)
+        self.awaits_first_state && !self.is_at_join(event)
     }
 
     /// Whether it is of no use to wait for the state at the join, which only an older one can then give.
@@ -472,6 +505,11 @@ impl StateSearches {
             // That need not be the server's fault.
             Outcome::Unusable if self.is_premature(&event) => {
                 self.others_wait_until[lane as usize] = Some(now + AFTER_A_WASTED_DOWNLOAD);
+            }
+            // Nor does it count against the event, or bring in the plain lane with its whole lists.
+            Outcome::Unusable if !self.is_at_join(&event) && self.seeks_state_at_join(now) => {
+                self.pause(now, lane, &event, 1);
+                return None;
             }
             Outcome::Unusable | Outcome::TimedOut | Outcome::Failed => sources.failed(&server),
             Outcome::GaveParents | Outcome::Denied | Outcome::DeniedThoughAllowed => {}

@@ -3,11 +3,12 @@
 //! The state at our join is [shown to the witnesses](JoinCheck) first, since clients take it for
 //! complete. Any other is used on the first answer, and [checked](crate::cross_check) afterwards.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http::StatusCode;
 use ruma::OwnedEventId;
+use tokio::{sync::mpsc, time};
 use wade_graph::{FullState, Membership};
 use wade_protocol::states;
 use wade_rooms::{Room, StateIds, SuppliedState};
@@ -24,6 +25,12 @@ use crate::{
 const CHECKED_AT_ONCE: usize = 5;
 /// Each state takes a few turns of the room's writer, which those that are assembled together share.
 const ASSEMBLED_AT_ONCE: usize = 32;
+/// Once the requested state is assembled, the rest of its batch is given up after this long without
+/// progress. One of them may be waiting for a key, and each has a search of its own.
+const PATIENCE_WITH_THE_REST: Duration = Duration::from_secs(2);
+
+/// The state that a server has told before each of some events.
+type Told = Vec<(OwnedEventId, FullState)>;
 
 pub(super) struct StateRequest {
     pub(super) room: Room,
@@ -138,7 +145,7 @@ impl StateRequest {
         events: Vec<OwnedEventId>,
         answers: &Accounts,
     ) -> Result<Option<Outcome>> {
-        let Request { event, timeout, .. } = &self.request;
+        let event = &self.request.event;
         let mut alike = Vec::<(Arc<StateIds>, Vec<OwnedEventId>)>::new();
         for before in events {
             let Some(ids) = answers.get(&before).and_then(|it| it.ids.as_ref()) else { continue };
@@ -147,15 +154,19 @@ impl StateRequest {
                 None => alike.push((ids.clone(), vec![before])),
             }
         }
-        let assemble = |(ids, events): (Arc<StateIds>, Vec<OwnedEventId>)| async move {
-            let state = self.peer.assemble(&events[0], &ids, *timeout).await?.ok();
-            Ok::<_, Failure>(Vec::from_iter(events.into_iter().filter_map(|it| Some((it, state?)))))
+        let (assembled, mut to_supply) = mpsc::unbounded_channel::<Told>();
+        let supply = async {
+            let (mut is_supplied, mut some) = (false, Vec::new());
+            while to_supply.recv_many(&mut some, states::MAX_EVENTS).await > 0 {
+                let states = Vec::from_iter(some.drain(..).flatten());
+                let is_told = states.iter().any(|(before, _)| before == event);
+                let refused = self.supply(states, answers).await?;
+                is_supplied |= is_told && !refused.contains(event);
+            }
+            Ok(is_supplied)
         };
-        let states = stream::iter(alike).map(assemble).buffered(ASSEMBLED_AT_ONCE);
-        let states: Vec<_> = states.try_concat().await?;
-        let is_told = states.iter().any(|(before, _)| before == event);
-        let refused = self.supply(states, answers).await?;
-        let is_supplied = is_told && !refused.contains(event);
+        let (assembly, is_supplied) = tokio::join!(self.assemble_all(alike, assembled), supply);
+        let is_supplied = assembly.and(is_supplied)?;
         Ok(match answers.get(event).map(|it| &it.ids) {
             _ if is_supplied => Some(Outcome::Supplied),
             Some(Some(_)) => Some(Outcome::Unusable),
@@ -164,29 +175,60 @@ impl StateRequest {
         })
     }
 
+    /// Passes on each of the `listed` states once it is assembled, so that none waits for another's keys.
+    /// Only the requested one goes last, since this request is cancelled when the room has that.
+    async fn assemble_all(
+        &self,
+        listed: Vec<(Arc<StateIds>, Vec<OwnedEventId>)>,
+        assembled: mpsc::UnboundedSender<Told>,
+    ) -> Result<()> {
+        let Request { event, timeout, .. } = &self.request;
+        let mut awaits_requested = listed.iter().any(|(_, events)| events.contains(event));
+        let assemble = |(ids, events): (Arc<StateIds>, Vec<OwnedEventId>)| async move {
+            let none = Precedent::default();
+            (self.peer.learn_listed_state(&events[0], ids, &none, *timeout).await, events)
+        };
+        let mut states = stream::iter(listed).map(assemble).buffer_unordered(ASSEMBLED_AT_ONCE);
+        let mut requested = Ok(None);
+        while let Some((state, mut events)) = match awaits_requested {
+            true => states.next().await,
+            false => time::timeout(PATIENCE_WITH_THE_REST, states.next()).await.unwrap_or(None),
+        } {
+            let is_requested = events.extract_if(.., |it| it == event).count() > 0;
+            if let (&Ok(Ok(state)), false) = (&state, events.is_empty()) {
+                assembled.send(events.into_iter().map(|it| (it, state)).collect()).ok();
+            }
+            if is_requested {
+                (awaits_requested, requested) = (false, state.map(Result::ok));
+            }
+        }
+        if let Some(state) = requested? {
+            assembled.send(vec![(event.clone(), state)]).ok();
+        }
+        Ok(())
+    }
+
     /// The requested event, and the others on which this server's word may be taken: an event's
-    /// origin could make up a state to suit it, unless our user chose that server.
+    /// origin could make up a state to suit it, unless our user chose that server. The parents of our
+    /// join are asked about together and apart from the rest, whose states may need the one at the join.
     fn events_to_ask_about(&self) -> Vec<OwnedEventId> {
         let (Request { event, server, .. }, status) = (&self.request, self.room.status());
+        let is_at_join = self.peer.is_at_join(event);
         let others = status.boundary_events.iter().filter(|&(other, origin)| {
-            other != event && (origin != server || status.via.contains(server))
+            other != event
+                && (origin != server || status.via.contains(server))
+                && self.peer.is_at_join(other) == is_at_join
         });
         let all = [event].into_iter().chain(others.map(|(other, _)| other));
         all.take(states::MAX_EVENTS).cloned().collect()
     }
 
     /// Gives the events for which the room needs another server's word.
-    async fn supply(
-        &self,
-        states: Vec<(OwnedEventId, FullState)>,
-        accounts: &Accounts,
-    ) -> Result<Vec<OwnedEventId>> {
-        let (source, resync) = (&self.request.server, &self.room.status().resync);
+    async fn supply(&self, states: Told, accounts: &Accounts) -> Result<Vec<OwnedEventId>> {
+        let source = &self.request.server;
         let check = |(event, mut state): (OwnedEventId, FullState)| async move {
             let mut source = source.clone();
-            let is_at_join = resync
-                .as_ref()
-                .is_some_and(|it| it.join == event || it.join_parents.contains(&event));
+            let is_at_join = self.peer.is_at_join(&event);
             if is_at_join || self.is_first && event == self.request.event {
                 if is_at_join
                     && !self.peer.is_witness().await?

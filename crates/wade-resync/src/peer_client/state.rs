@@ -4,11 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
-use ruma::{EventId, api::federation::event::get_room_state};
+use ruma::{EventId, OwnedEventId, api::federation::event::get_room_state};
 use tokio::time::Instant;
 use wade_graph::{Event, EventHash, EventIndex, FullState, Graph, Trust};
 use wade_keys::{Route, verify::Awaited};
-use wade_rooms::{Arrival, Comparison, Error, Lacking, Room, RoomLocks, StateIds, View};
+use wade_rooms::{Arrival, Comparison, Error, Lacking, Resync, Room, RoomLocks, StateIds, View};
 
 use super::PeerClient;
 use crate::{
@@ -72,11 +72,19 @@ impl PeerClient {
         precedent: &Precedent,
         timeout: Duration,
     ) -> Result<Result<FullState, Lacking>> {
-        let is_at_join = self.is_at_join(event);
-        // Only a witness can bring events without proof.
-        let is_on_its_word = is_at_join && self.is_witness().await?;
-        let source = self.by(if is_on_its_word { Route::StateAtJoin } else { Route::State });
-        let ids = source.state_ids(event, timeout).await?;
+        let ids = self.for_state_before(event).await?.state_ids(event, timeout).await?;
+        self.learn_listed_state(event, ids, precedent, timeout).await
+    }
+
+    /// [`Self::learn_state`], once the server has listed the state as `ids`.
+    pub(crate) async fn learn_listed_state(
+        &self,
+        event: &EventId,
+        ids: Arc<StateIds>,
+        precedent: &Precedent,
+        timeout: Duration,
+    ) -> Result<Result<FullState, Lacking>> {
+        let (is_at_join, source) = (self.is_at_join(event), self.for_state_before(event).await?);
         let short = precedent.shorten(&self.room, ids.clone()).await?;
         let mut state =
             source.supply(event, &ids, timeout, || self.room.assemble(short.clone())).await?;
@@ -113,11 +121,16 @@ impl PeerClient {
         Ok(state)
     }
 
+    /// Only a witness can bring events without proof, and only in the state at our join.
+    async fn for_state_before(&self, event: &EventId) -> Result<Self> {
+        let is_on_its_word = self.is_at_join(event) && self.is_witness().await?;
+        Ok(self.by(if is_on_its_word { Route::StateAtJoin } else { Route::State }))
+    }
+
     /// Whether the state before `event` is the one that a resync is after.
-    fn is_at_join(&self, event: &EventId) -> bool {
-        self.room.status().resync.is_some_and(|resync| {
-            resync.join == event || resync.join_parents.iter().any(|parent| parent == event)
-        })
+    pub(crate) fn is_at_join(&self, event: &EventId) -> bool {
+        let status = self.room.watch();
+        status.borrow().resync.iter().flat_map(events_at_join).any(|it| it == event)
     }
 
     /// `second_hand` on the state before `event`, with what this server's word proves it to lack.
@@ -303,6 +316,11 @@ impl PeerClient {
         tracing::info!(%room, %source, total = answer.index.count(), "stored the state");
         Ok(())
     }
+}
+
+/// The events whose states give the one at our join: its parents, and the join itself.
+pub(crate) fn events_at_join(resync: &Resync) -> impl Iterator<Item = &OwnedEventId> {
+    resync.join_parents.iter().chain([&resync.join])
 }
 
 /// Whether a server, or its proxy, has given up on a whole state. It may still serve each event.

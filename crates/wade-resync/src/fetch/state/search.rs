@@ -220,6 +220,11 @@ impl Search {
             && sources.members().iter().any(|it| preferred(it) && may_know(it))
     }
 
+    /// Whether it has met no denial, and few failures.
+    pub(super) fn is_promising(&self) -> bool {
+        !self.has_been_denied() && self.failures < DENIALS
+    }
+
     pub(super) fn has_been_denied(&self) -> bool {
         self.first_denied.is_some()
     }

@@ -1,6 +1,7 @@
 //! Whom a room asks for the states that it lacks, and in which order.
 
 mod boundary_events;
+mod join_parents;
 mod old_parents;
 mod silent_servers;
 mod turns;
@@ -34,11 +35,15 @@ impl Story {
     }
 
     fn joined_through(via: &[&str], others: &[&str]) -> Self {
+        Self::joined_on(&["parent"], via, others)
+    }
+
+    fn joined_on(parents: &[&str], via: &[&str], others: &[&str]) -> Self {
         let mut story = Self::new(sources(via, others));
         let (join, resident) = (event("join"), server(via[0]));
         let resync = Resync {
             join,
-            join_parents: vec![event("parent")],
+            join_parents: parents.iter().copied().map(event).collect(),
             resident,
             has_only_settings: false,
             unverified: imbl::OrdSet::new(),

@@ -6,7 +6,7 @@ use ruma::api::federation::event::get_event;
 use serde_json::{Value, json};
 
 use super::{Pen, converge, pdu, promote, public_room, push};
-use crate::harness::{Puppet, Speaks, World, escape, eventually};
+use crate::harness::{Puppet, Server, Speaks, World, escape, eventually};
 
 /// A moderator bans Mallory and then speaks, while the hub, which has heard neither, lets Bob in.
 /// Returns what the hub answered when it was asked for states.
@@ -165,6 +165,36 @@ async fn a_fork_from_long_before_the_join_counts_as_it_does_for_those_who_were_t
         bob.content(&room, "m.room.avatar").await.ok();
         assert_eq!(bob.content(&room, "m.room.topic").await.ok()["topic"], "Topic 29");
     }
+}
+
+/// Each parent's state has a change of name that the other lacks, and only the hub has the keys.
+#[tokio::test]
+async fn the_states_of_a_joins_parents_are_learned_though_they_differ_by_dead_servers_events() {
+    let world = World::new();
+    let (hub, mut one, mut other, newcomer, courier) =
+        tokio::join!(world.wade(), world.wade(), world.wade(), world.wade(), Puppet::new(&world));
+    let ((ada, room), bob, dan, deb) =
+        tokio::join!(public_room(&hub), newcomer.user("bob"), one.user("dan"), other.user("deb"));
+    for user in [&dan, &deb] {
+        user.join(&room, hub.name()).await;
+    }
+    let pen = Pen::of(&courier, &hub, &ada, &room).await;
+    let fork = ada.say(&room, "Go on").await;
+    let identities = [one.identity(), other.identity()];
+    [&mut one, &mut other].into_iter().for_each(Server::kill);
+    let mut branches = Vec::new();
+    for (identity, user) in identities.iter().zip([&dan, &deb]) {
+        let own = Pen::forging(identity, &user.id, &ada, &room).await.citing_join_rules(&ada).await;
+        let name = json!({ "membership": "join", "displayname": "Gone" });
+        let change = own.at_depth(100).event("m.room.member", Some(&user.id), name, &fork);
+        branches.extend([pdu(&change), pdu(&pen.message("Noted", change.id().as_str()))]);
+    }
+    push(&courier, &hub, &branches).await.ok();
+
+    bob.join(&room, hub.name()).await;
+
+    converge(&bob, &ada, &room).await;
+    assert!(!newcomer.log().contains("nobody knows the state"), "a parent was given up");
 }
 
 /// Any member can bring this about among Synapses, by citing an old event that they have rejected.
