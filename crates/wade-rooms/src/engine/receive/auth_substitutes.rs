@@ -10,6 +10,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
+    mem,
     sync::Arc,
 };
 
@@ -40,8 +41,9 @@ pub enum Credence {
     Witnessed,
 }
 
-/// The state events that peers serve and that no key verifies, each with its slot.
-pub(crate) type Keyless = HashMap<OwnedEventId, (Slot, Credence)>;
+/// The state events that peers serve and that no key verifies, each with its slot, and whether the
+/// operator has been told.
+pub(crate) type Keyless = HashMap<OwnedEventId, (Slot, Credence, bool)>;
 
 /// Each such event, with the changes of state that are stored with a substitute for it, and where the
 /// log ended when the first event of any kind was.
@@ -57,9 +59,11 @@ impl Engine {
         }
         for (Listed { hash, slot, .. }, credence) in events {
             let id = hash.event_id();
-            let known = self.keyless.get(&id).map(|&(_, credence)| credence);
-            self.keyless.insert(id.clone(), (slot, credence.max(known.unwrap_or(credence))));
-            if known.is_none() {
+            let (_, best, is_told) =
+                self.keyless.entry(id.clone()).or_insert((slot, credence, false));
+            *best = credence.max(*best);
+            // Under partial state the key may only be waiting for the state at our join.
+            if !self.join.is_partial() && !mem::replace(is_told, true) {
                 tracing::warn!(
                     room = %self.cache().id, event = %id,
                     "no key verifies this change of state, so it does not count until its server or one in `federation.notaries` gives one"
@@ -90,7 +94,7 @@ impl Engine {
         for id in pdu.authorizers(self.version) {
             match (self.buffer.find(&id)?, self.keyless.get(&id)) {
                 (Some(index), _) => auth.push(index),
-                (None, Some(&(slot, credence))) if may_do_without(pdu, slot, credence) => {
+                (None, Some(&(slot, credence, _))) if may_do_without(pdu, slot, credence) => {
                     auth.extend(self.current.state().get(&self.buffer, slot)?.map(|it| it.event));
                 }
                 (None, _) => return Ok(found),
