@@ -1,5 +1,8 @@
 //! Reading a room's records. Memory is always asked before the tables, because a record that
 //! leaves memory between the two looks has been flushed to the tables by then.
+//!
+//! The tables show a flush a moment before the cache does. So a reader may have found a row there, and
+//! then be told by the cache that the row's event does not exist. Only the tables are believed in that.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -34,18 +37,39 @@ impl Store {
             )
         })?;
         if found.is_none() {
-            let layout = table.layout();
-            for (at, block) in
-                self.blocks(table, room, &[layout.block_of(number)], cache.as_deref())?
-            {
-                layout.open(at, &block, |its, record| {
-                    if its == number {
-                        found = Some(record.to_vec())
-                    }
-                })?;
-            }
+            self.read_flushed(table, room, [number].into(), cache.as_deref(), |_, record| {
+                found = Some(record.to_vec())
+            })?;
         }
         Ok(found)
+    }
+
+    /// Visits those of the `wanted` records that the tables have.
+    fn read_flushed(
+        &self,
+        table: Table,
+        room: RoomNumber,
+        mut wanted: BTreeSet<u64>,
+        cache: Option<&RowCache>,
+        mut visit: impl FnMut(u64, &[u8]),
+    ) -> Result<()> {
+        // Rows of the log that do not exist are often asked for, and their absence is no error.
+        let second_look = (cache.is_some() && table != Table::Log).then_some(None);
+        let layout = table.layout();
+        for cache in [cache].into_iter().chain(second_look) {
+            let mut blocks = Vec::from_iter(wanted.iter().map(|&number| layout.block_of(number)));
+            blocks.dedup();
+            for blocks in blocks.chunks(BLOCKS_AT_ONCE) {
+                for (at, block) in self.blocks(table, room, blocks, cache)? {
+                    layout.open(at, &block, |number, record| {
+                        if wanted.remove(&number) {
+                            visit(number, record)
+                        }
+                    })?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Those of the blocks `numbers` that exist, in one round trip at most.
@@ -92,16 +116,9 @@ impl Store {
             });
             memory.cache_of(table).cloned()
         })?;
-        let layout = table.layout();
-        let mut blocks = Vec::from_iter(wanted.iter().map(|&number| layout.block_of(number)));
-        blocks.dedup();
-        for blocks in blocks.chunks(BLOCKS_AT_ONCE) {
-            for (at, block) in self.blocks(table, room, blocks, cache.as_deref())? {
-                layout.open(at, &block, |number, record| {
-                    found.extend(wanted.contains(&number).then(|| (number, record.to_vec())));
-                })?;
-            }
-        }
+        self.read_flushed(table, room, wanted, cache.as_deref(), |number, record| {
+            found.insert(number, record.to_vec());
+        })?;
         Ok(found)
     }
 

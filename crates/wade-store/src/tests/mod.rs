@@ -5,6 +5,7 @@
 mod commits;
 mod copy;
 mod dropped_tables;
+mod flushes;
 mod lease;
 mod statements;
 
