@@ -125,10 +125,10 @@ impl Delegates {
     }
 
     pub(super) fn dismiss(&self, room: &Room, delegate: &ServerName) {
-        tracing::warn!(room = %room.id(), %delegate, "peers lack what a delegate says they took");
-        self.room_delegates(room, |room_delegates| {
-            room_delegates.assignment.dismiss(Instant::now(), delegate)
-        });
+        let dismiss = |it: &mut RoomDelegates| it.assignment.dismiss(Instant::now(), delegate);
+        if let Some(rest) = self.room_delegates(room, dismiss) {
+            tracing::warn!(room = %room.id(), %delegate, ?rest, "peers lack what a delegate says they took");
+        }
     }
 
     /// Starts a stretch of our outbox on its way, behind whatever was started before.

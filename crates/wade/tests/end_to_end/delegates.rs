@@ -235,6 +235,24 @@ async fn peers_that_lack_a_plain_servers_event_too_lose_nothing_and_cost_no_dele
 }
 
 #[tokio::test]
+async fn peers_that_are_behind_with_only_some_plain_servers_cost_no_delegate_its_place() {
+    let scene = Scene::new().await;
+    let unseen = scene.unsent(&scene.crowd[0], "Only the hub has this").await;
+    let latest = scene.unsent(&scene.crowd[1], "All have this").await;
+    for (puppet, event) in scene.crowd.iter().zip([&unseen, &latest]) {
+        push(puppet, &scene.hub.server, &[json!(event.json())]).await.ok();
+    }
+    scene.crowd.iter().for_each(|puppet| puppet.keep(json!(latest.json())));
+    scene.crowd[0].keep(json!(unseen.json()));
+    scene.have_the_delegate_censor_and_lie();
+
+    scene.hub.user.say(&scene.room, "Late").await;
+
+    scene.all_hear("Late").await;
+    assert!(!scene.hub.server.log().contains("peers lack what a delegate says they took"));
+}
+
+#[tokio::test]
 async fn an_origin_that_crashes_while_a_delegate_has_its_event_still_answers_for_it() {
     let mut scene = Scene::new().await;
     scene.delegate.gate.hold(DELEGATIONS);

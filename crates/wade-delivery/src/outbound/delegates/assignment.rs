@@ -46,6 +46,9 @@ pub(super) const PROBATION: Duration = Duration::from_mins(5);
 /// How long a delegate that has failed is given no work.
 pub(super) const BACKOFF: Backoff = Backoff::new(Duration::from_secs(10), Duration::from_hours(1));
 
+/// The same for one that peers contradict. They may only have been slow, so this too begins short.
+pub(super) const DISMISSAL: Backoff = Backoff::new(Duration::from_secs(30), BACKOFF.longest);
+
 /// The other Wade servers that may read some events, and so may carry them.
 #[derive(Clone, Default)]
 pub(super) struct Candidates {
@@ -70,6 +73,8 @@ pub(super) enum Lane {
 pub(super) struct Assignment {
     destinations: Destinations,
     backoffs: HashMap<OwnedServerName, Suspension>,
+    /// These are apart from the back-offs, which a report ends, and a liar goes on reporting.
+    dismissals: HashMap<OwnedServerName, Suspension>,
     /// Those that have joined through us, with when each came.
     strangers: HashMap<OwnedServerName, (Instant, Lane)>,
     /// When each of their sites first came.
@@ -85,6 +90,12 @@ struct Suspension {
     next: Duration,
 }
 
+impl Suspension {
+    fn new(now: Instant, length: Duration, backoff: Backoff) -> Self {
+        Self { until: now + length, next: backoff.after(length) }
+    }
+}
+
 impl Assignment {
     /// Whoever is in the first audience that we see counts as having been there for long.
     pub(super) fn watch(&mut self, now: Instant, destinations: &Destinations) {
@@ -95,6 +106,7 @@ impl Assignment {
                     self.backoffs.insert(server.clone(), rest);
                 } else if !destinations.contains(server) {
                     self.backoffs.remove(server);
+                    self.dismissals.remove(server);
                 }
             }
         }
@@ -102,7 +114,9 @@ impl Assignment {
     }
 
     pub(super) fn may_serve(&self, now: Instant, delegate: &ServerName) -> bool {
-        self.backoffs.get(delegate).is_none_or(|rest| rest.until <= now)
+        let is_over =
+            |all: &HashMap<_, Suspension>| all.get(delegate).is_none_or(|it| it.until <= now);
+        is_over(&self.backoffs) && is_over(&self.dismissals)
     }
 
     pub(super) fn served(&mut self, now: Instant, delegate: &ServerName) {
@@ -113,21 +127,20 @@ impl Assignment {
 
     pub(super) fn failed(&mut self, now: Instant, delegate: &ServerName) {
         if self.may_serve(now, delegate) {
-            self.rest(
-                now,
-                delegate,
-                self.backoffs.get(delegate).map_or(BACKOFF.first, |it| it.next),
-            );
+            let length = self.backoffs.get(delegate).map_or(BACKOFF.first, |it| it.next);
+            self.backoffs.insert(delegate.to_owned(), Suspension::new(now, length, BACKOFF));
         }
     }
 
-    pub(super) fn dismiss(&mut self, now: Instant, delegate: &ServerName) {
-        self.rest(now, delegate, BACKOFF.longest);
-    }
-
-    fn rest(&mut self, now: Instant, delegate: &ServerName, length: Duration) {
-        let rest = Suspension { until: now + length, next: BACKOFF.after(length) };
-        self.backoffs.insert(delegate.to_owned(), rest);
+    /// Says for how long, unless it is dismissed already.
+    pub(super) fn dismiss(&mut self, now: Instant, delegate: &ServerName) -> Option<Duration> {
+        let length = match self.dismissals.get(delegate) {
+            Some(last) if now < last.until => return None,
+            Some(last) if now < last.until + DISMISSAL.longest => last.next,
+            _ => DISMISSAL.first,
+        };
+        self.dismissals.insert(delegate.to_owned(), Suspension::new(now, length, DISMISSAL));
+        Some(length)
     }
 
     /// Chooses a lane for a server whose key the peers are likely to lack. Each witness would have a

@@ -3,15 +3,16 @@
 //! Its heads would not do: Synapse fetches ten missing ancestors of an event, and then shows no
 //! sign of a longer hole. A short stretch is asked for whole, and a long one at a stride.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{collections::HashSet, ops::Range, time::Duration};
 
+use futures_util::future::join_all;
 use http::StatusCode;
 use ruma::{
-    ServerName,
+    OwnedEventId, ServerName,
     api::{Direction, federation::event::get_event::v1::Request},
 };
 use tokio::time;
-use wade_graph::{Body, Event, Unverified};
+use wade_graph::{Body, Unverified};
 use wade_keys::verify::parse;
 use wade_limits::sizes;
 use wade_net::{Limits, Transport};
@@ -25,9 +26,10 @@ const MAX_SAMPLES: u32 = 32;
 
 /// Synapse acknowledges an event before it has stored it.
 const RIPENING: Duration = Duration::from_secs(4);
-const ATTEMPTS: usize = 2;
 /// Among so many, a room that is busy enough to leave a peer behind has a plain server's.
 const RECENT_EVENTS: usize = 16;
+/// A peer that is behind may be so with some senders only.
+const CONTROLS: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::outbound) enum Finding {
@@ -65,7 +67,6 @@ pub(in crate::outbound) async fn inquire(
     range: Range<OutboxIndex>,
     plain: Servers,
 ) -> Finding {
-    let control = room.read(move |view| control(view, &plain)).await.ok().flatten();
     time::sleep(RIPENING).await;
     let mut before = range.start;
     for index in sample(&range) {
@@ -75,11 +76,18 @@ pub(in crate::outbound) async fn inquire(
         };
         let Ok(events) = room.read(read).await else { return Finding::Unanswered };
         for event in events {
-            match has(transport, peer, room, &event).await {
+            let (mut has_it, mut is_behind) = (has(transport, peer, room, &event).await, false);
+            if has_it == Some(false) {
+                let others = plain.without(peer);
+                let controls = room.read(move |view| controls(view, &others)).await;
+                time::sleep(RIPENING).await;
+                // These come first, since the peer may catch up between two questions.
+                is_behind = lacks_any(transport, peer, controls.unwrap_or_default()).await;
+                has_it = has(transport, peer, room, &event).await;
+            }
+            match has_it {
                 Some(true) => before = next,
-                Some(false) if is_behind(transport, peer, control.as_ref()).await => {
-                    return Finding::IsBehind { before };
-                }
+                Some(false) if is_behind => return Finding::IsBehind { before },
                 Some(false) => return Finding::HasOnly { before },
                 None => return Finding::Unanswered,
             }
@@ -88,23 +96,24 @@ pub(in crate::outbound) async fn inquire(
     Finding::HasAll
 }
 
-/// The latest event of a plain server, which pushes its events itself.
-fn control(view: &View, plain: &Servers) -> Result<Option<Shown>> {
+/// The latest events of a few `plain` servers, which push their events themselves.
+fn controls(view: &View, plain: &Servers) -> Result<Vec<OwnedEventId>> {
     let end = view.status().log_end;
     let rows = LogIndex::start_of(end.participation())..end;
     let recent = view.log(rows, Direction::Backward, Display::Live, RECENT_EVENTS)?;
-    let mut events = recent.into_iter().map(|entry| entry.event);
-    let is_pushed = |event: &Arc<Event>| {
-        event.membership().is_none() && plain.contains(event.sender().server_name())
-    };
-    events.find(is_pushed).map(|event| view.shown(event)).transpose()
+    let mut senders = HashSet::new();
+    let pushed = recent.iter().map(|entry| &entry.event).filter(|event| {
+        let sender = event.sender().server_name();
+        event.membership().is_none() && plain.contains(sender) && senders.insert(sender)
+    });
+    Ok(pushed.take(CONTROLS).map(|event| event.id().to_owned()).collect())
 }
 
-/// A peer that lacks what no delegate had a hand in says nothing about delegates (journal/delivery-to-plain-peers.md).
-async fn is_behind(transport: &Transport, peer: &ServerName, control: Option<&Shown>) -> bool {
-    let Some(control) = control else { return false };
-    let request = Request::new(control.event.id().to_owned());
-    transport.in_passing().send(peer, request).await.is_err()
+/// A peer that lacks what no delegate had a hand in says nothing about delegates (ruling 33).
+async fn lacks_any(transport: &Transport, peer: &ServerName, controls: Vec<OwnedEventId>) -> bool {
+    let transport = transport.in_passing();
+    let answers = controls.into_iter().map(|id| transport.send(peer, Request::new(id)));
+    join_all(answers).await.iter().any(|answer| answer.is_err())
 }
 
 async fn has(transport: &Transport, peer: &ServerName, room: &Room, ours: &Shown) -> Option<bool> {
@@ -113,23 +122,10 @@ async fn has(transport: &Transport, peer: &ServerName, room: &Room, ours: &Shown
         theirs.id() == ours.event.id()
             && (theirs.body() == Body::Intact || ours.redacted_because.is_some())
     };
-    for attempt in 1..=ATTEMPTS {
-        match transport
-            .in_passing()
-            .send_within(
-                peer,
-                Request::new(ours.event.id().to_owned()),
-                Limits::up_to(sizes::EVENT_ANSWER),
-            )
-            .await
-        {
-            Ok(answer) => {
-                return Some(is_as_good(parse(room.version(), room.id(), &answer.pdu).ok()?));
-            }
-            Err(error) if error.denial()? != StatusCode::NOT_FOUND => return None,
-            Err(_) if attempt < ATTEMPTS => time::sleep(RIPENING).await,
-            Err(_) => {}
-        }
+    let (request, limits) =
+        (Request::new(ours.event.id().to_owned()), Limits::up_to(sizes::EVENT_ANSWER));
+    match transport.in_passing().send_within(peer, request, limits).await {
+        Ok(answer) => Some(is_as_good(parse(room.version(), room.id(), &answer.pdu).ok()?)),
+        Err(error) => (error.denial()? == StatusCode::NOT_FOUND).then_some(false),
     }
-    Some(false)
 }

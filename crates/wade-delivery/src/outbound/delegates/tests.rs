@@ -10,7 +10,9 @@ use wade_rooms::{Destinations, OutboxIndex};
 use wade_store::rooms::Span;
 
 use super::{
-    assignment::{Assignment, BACKOFF, Candidates, GROUPS, LIGHT_SHARE, Lane, PROBATION},
+    assignment::{
+        Assignment, BACKOFF, Candidates, DISMISSAL, GROUPS, LIGHT_SHARE, Lane, PROBATION,
+    },
     quotas::{DISTRUST, Quotas},
     reserves::{self, MAX_RESERVES},
     spot_check::sample,
@@ -147,6 +149,21 @@ fn a_newcomer_carries_only_after_its_probation_and_a_failure_rests_ever_longer()
         assert!(!assignment.may_serve(now + rest * 3 / 4, &wade[1]));
         now += rest;
     }
+}
+
+#[test]
+fn a_dismissal_begins_short_and_grows_whatever_the_delegate_reports_in_between() {
+    let (mut now, delegate, mut assignment) =
+        (Instant::now(), &names("wade", 1)[0], Assignment::default());
+    for rest in [30, 60, 120].map(Duration::from_secs) {
+        assert_eq!(assignment.dismiss(now, delegate), Some(rest));
+        assert_eq!(assignment.dismiss(now + rest / 2, delegate), None, "further peers add nothing");
+        assert!(!assignment.may_serve(now + rest * 3 / 4, delegate));
+        now += rest;
+        assert!(assignment.may_serve(now, delegate));
+        assignment.served(now, delegate);
+    }
+    assert_eq!(assignment.dismiss(now + DISMISSAL.longest, delegate), Some(DISMISSAL.first));
 }
 
 #[test]
