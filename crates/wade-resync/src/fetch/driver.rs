@@ -399,7 +399,12 @@ impl Driver {
             match effect {
                 state::Effect::Ask(request) => {
                     let event = request.event.clone();
+                    let companions = match request.lane {
+                        state::Lane::Wade => self.states.companions_of(&event),
+                        state::Lane::Plain => Vec::new(),
+                    };
                     let request = StateRequest {
+                        companions,
                         room: self.room.clone(),
                         peer: self.peer_clients.source(&self.room, request.server.clone()),
                         request,

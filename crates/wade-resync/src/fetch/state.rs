@@ -136,6 +136,7 @@ pub(super) struct Request {
 pub(super) struct StateSearches {
     speaks_wade: Box<dyn Fn(&ServerName) -> bool + Send + Sync>,
     searches: HashMap<OwnedEventId, Search>,
+    opened: u64,
     /// These three are by [`Lane`].
     agendas: [Agenda; 2],
     in_flight: [BTreeSet<OwnedEventId>; 2],
@@ -162,6 +163,7 @@ impl StateSearches {
         Self {
             speaks_wade: Box::new(speaks_wade),
             searches: HashMap::new(),
+            opened: 0,
             agendas: Default::default(),
             in_flight: Default::default(),
             roll_calls: Default::default(),
@@ -189,6 +191,16 @@ impl StateSearches {
 
     pub(super) fn awaits_first_state(&self) -> bool {
         self.awaits_first_state
+    }
+
+    /// The events that a Wade server may be asked about together with `event`. The parents of our join keep
+    /// to themselves, since other states may need the one at the join. The oldest searches come first: those
+    /// are for the events beside the join, for which full state waits.
+    pub(super) fn companions_of(&self, event: &OwnedEventId) -> Vec<OwnedEventId> {
+        let is_alike = |other| other != event && self.is_at_join(other) == self.is_at_join(event);
+        let mut others = Vec::from_iter(self.searches.iter().filter(|(other, _)| is_alike(other)));
+        others.sort_unstable_by_key(|(_, search)| search.number);
+        others.into_iter().map(|(other, _)| other.clone()).collect()
     }
 
     /// Whether the state before `event` has been denied so widely that it is worth seeking further back too.
@@ -354,7 +366,8 @@ impl StateSearches {
     fn open(&mut self, event: OwnedEventId, origin: OwnedServerName, due: [Instant; 2]) {
         if !self.searches.contains_key(&event) {
             self.agendas.iter_mut().zip(due).for_each(|(agenda, due)| agenda.set(&event, due));
-            self.searches.insert(event, Search::new(origin, due[Lane::Wade as usize]));
+            self.opened += 1;
+            self.searches.insert(event, Search::new(self.opened, origin, due[Lane::Wade as usize]));
         }
     }
 

@@ -35,6 +35,8 @@ type Told = Vec<(OwnedEventId, FullState)>;
 pub(super) struct StateRequest {
     pub(super) room: Room,
     pub(super) request: Request,
+    /// The other events that need a state, the most urgent first.
+    pub(super) companions: Vec<OwnedEventId>,
     pub(super) peer: PeerClient,
     pub(super) reports: ResyncReports,
     pub(super) precedent: Precedent,
@@ -209,17 +211,14 @@ impl StateRequest {
     }
 
     /// The requested event, and the others on which this server's word may be taken: an event's
-    /// origin could make up a state to suit it, unless our user chose that server. The parents of our
-    /// join are asked about together and apart from the rest, whose states may need the one at the join.
+    /// origin could make up a state to suit it, unless our user chose that server.
     fn events_to_ask_about(&self) -> Vec<OwnedEventId> {
         let (Request { event, server, .. }, status) = (&self.request, self.room.status());
-        let is_at_join = self.peer.is_at_join(event);
-        let others = status.boundary_events.iter().filter(|&(other, origin)| {
-            other != event
-                && (origin != server || status.via.contains(server))
-                && self.peer.is_at_join(other) == is_at_join
+        let others = self.companions.iter().filter(|&other| {
+            let origin = status.boundary_events.get(other);
+            origin.is_some_and(|origin| origin != server || status.via.contains(server))
         });
-        let all = [event].into_iter().chain(others.map(|(other, _)| other));
+        let all = [event].into_iter().chain(others);
         all.take(states::MAX_EVENTS).cloned().collect()
     }
 

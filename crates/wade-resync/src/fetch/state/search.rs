@@ -28,6 +28,8 @@ const LONE_DENYING: Duration = Duration::from_secs(300);
 pub(crate) const FAILING: Duration = Duration::from_secs(300);
 
 pub(super) struct Search {
+    /// Its place in the order in which the searches were opened.
+    pub(super) number: u64,
     pub(super) began: Instant,
     /// By [`Lane`].
     pub(super) last_asked: [Option<Instant>; 2],
@@ -63,10 +65,11 @@ struct Attempts {
 }
 
 impl Search {
-    pub(super) fn new(origin: OwnedServerName, began: Instant) -> Self {
+    pub(super) fn new(number: u64, origin: OwnedServerName, began: Instant) -> Self {
         let (attempts, failures, first_denied, deniers, is_allowed, witnesses_asked) =
             Default::default();
         Self {
+            number,
             began,
             last_asked: [None; 2],
             origin,

@@ -61,3 +61,14 @@ fn a_state_that_is_unusable_before_the_one_at_the_join_is_known_counts_against_n
     assert!(effects.iter().all(|effect| *effect == ask("other0", "wade")), "{effects:?}");
     assert_eq!(story.sources.favourites(), [server("wade")]);
 }
+
+#[test]
+fn the_joins_parents_are_asked_about_apart_from_the_others_and_those_oldest_first() {
+    let mut story = Story::joined_on(&["one", "two"], &["wade"], &[]);
+    for name in ["z", "one", "a", "two", "m"] {
+        story.boundary_event(name, "origin");
+    }
+
+    assert_eq!(story.searches.companions_of(&event("one")), [event("two")]);
+    assert_eq!(story.searches.companions_of(&event("m")), ["z", "a"].map(event));
+}
