@@ -209,6 +209,10 @@ and one machine of eight logged 3,019 dismissals of honest delegates. A spot che
 a plain server. A peer that lacks that too is only behind. Likewise a busy delegate used to count a missing parent as a
 bad event, and turned honest origins away for a minute.
 
+**It still was, in a storm on slow machines.** 5,652 of 5,685 dismissals named five honest witnesses, for an hour each, with a line for each further peer. The one control was chosen before the wait, could be the peer's own event,
+and was asked for after the delegate's, so a slow peer often had it. Now there are up to four, from different senders, chosen after the first miss and asked for before the second. No such test is sure, so a dismissal begins
+at 30 s and doubles. It is kept apart from the back-off for failures, which a liar's next report would end. The two changes were not measured apart.
+
 Finding what lagging servers had missed was 28% of a resident's profile and 51% of a founder's. Backlogs now get half of
 the cores.
 

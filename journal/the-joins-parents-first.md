@@ -1,0 +1,43 @@
+# The states of a join's parents come before all that needs them
+
+## The problem
+
+In a full-size `storm` at `9ad26035`, 29 of 50 newcomers were partial after seven minutes. Three of the twenty machines were slow, so the stand-ins on them sent events and gave no keys in time.
+`mute-senders` shows the same with one newcomer: two busy members stall until 73 s after the join, and no run turned full before that ended.
+
+A witness has such a member's key. But it counts for a new event only if it fits the state at our join, which takes the states before all the join's parents. Those waited for the key in four ways:
+
+1. A request to a Wade server named 255 other boundary events, chosen by ID. Children of keyless events are boundary events too, and crowded the other parents out.
+2. A batch supplied nothing until all its states were assembled, and some waited for such keys.
+3. The parents lost their priority after the first state, and the lane takes one request at a time.
+4. In a batch, a parent's state was assembled as an ordinary state, and not as the one at the join. So two parents that differed by one event of a silent server waited for each other, with no crowd at all.
+   We found this one by reading, and its test hangs for two minutes at `9ad26035`.
+
+## Options
+
+| | |
+|---|---|
+| Take a witness's key without the fit | Not built. The fit is what stops a forged key. |
+| Always ask for the state at the join itself | Not built. It would be one server's word where we can resolve the parents' states ourselves. |
+| Hold all other searches until the state at the join is known | Not built. After a rejoin a parent may have its state already and never turn up as a search, so the machine cannot tell that, and would wait 30 s. |
+| Cut each batch off after a few seconds | Not built. A large difference would never finish, and a slow key would count as an unusable state. |
+| The parents apart, with a slot of their own | Chosen. |
+
+## The choice
+
+The parents are asked about together, and their requests count only each other for a place in the lane. Other searches wait only while a parent's search is open and has met no denial, which is for economy: nothing depends on it.
+An unusable state counts against nobody until the one at the join is known. Otherwise it would bring in the plain lane, whose lists fill the link.
+
+A batch supplies each state as it is assembled. The requested one goes last, because the request is cancelled when the room has that. Once it is assembled, the rest get 2 s without progress.
+
+`mute-senders`, on four cores that a load of 100 to 200 of low-priority work shared. Each figure is a single run.
+
+| | seed | all parents known | full state |
+|---|---|---|---|
+| `9ad26035` | 1 | after the stall | 126 s |
+| the parents first, with debug logging | 1 | 25 s | 67 s |
+
+## What failed
+
+**The parents alone were not enough.** They were known half a second after the snapshot, and the re-authorization then stood for 25 s at one event beside the join. Batches were still filled by ID, from
+over a thousand children of keyless events, nearly all of which needed no state once their parents had verified. Batches now take the oldest searches first.
