@@ -56,6 +56,7 @@ is the machine's load average.
 
 - [A join runs its three waits side by side](the-joins-round-trips.md)
 - [The state comes in signed chunks](the-resync.md)
+- [The states of a join's parents come before all that needs them](the-joins-parents-first.md)
 - [A newcomer that is short of CPU must not fall further behind](a-newcomer-short-of-cpu.md)
 
 ## Trust
@@ -113,6 +114,8 @@ is the machine's load average.
 - [A delayed event is only a wish until it is due](delayed-events.md)
 - [Sticky events are a bounded field of the room](sticky-events.md)
 - [Search keeps a Bloom filter for each block of the log](search.md)
+- [Large spaces, and silent servers in them](large-spaces.md)
+- [An upgrade that is cut short gives its new room up](unfinished-upgrades.md)
 
 ## Operating
 
