@@ -127,16 +127,16 @@ impl Remote {
     /// Does nothing if the user has since been invited again, or has knocked or joined.
     async fn tell_again(&self, leave: &UnheardLeave) -> Result<()> {
         let UnheardLeave { room, user, via, content, ended, may_follow_a_knock } = leave;
-        let is_due = |it: MembershipRecord| {
-            it.membership == Membership::Leave || it.event_id.as_ref() == Some(ended)
+        let to_end = match self.record(room, user).await? {
+            // A second leave on record would end a join that has begun since the first.
+            Some(record) if record.membership == Membership::Leave => &[],
+            Some(record) if record.event_id.as_ref() == Some(ended) => slice::from_ref(ended),
+            _ => return Ok(()),
         };
-        if !self.record(room, user).await?.is_some_and(is_due) {
-            return Ok(());
-        }
         let wish = MembershipRequest::new(room, user, Membership::Leave, content.clone());
         let servers = self.servers_for(&wish, via).await?;
         let must_cite = Some(ended).filter(|_| !may_follow_a_knock);
-        self.tell_of_leave(&wish, &servers, slice::from_ref(ended), must_cite).await
+        self.tell_of_leave(&wish, &servers, to_end, must_cite).await
     }
 
     /// `ended` are the user's member event and their unanswered knocks when they asked to leave.

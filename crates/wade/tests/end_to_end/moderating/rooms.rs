@@ -223,6 +223,37 @@ async fn a_plain_server_that_was_away_during_a_purge_is_told_of_the_leaves() {
 }
 
 #[tokio::test]
+async fn a_purges_leave_that_is_told_late_does_not_end_a_new_join() {
+    let world = World::new();
+    let (mut home, (hub, gate)) = tokio::join!(world.wade(), world.gated(Speaks::PlainMatrix));
+    let (ada, bob) = tokio::join!(home.user("ada"), hub.user("bob"));
+    let room = bob.create_public_room().await;
+    ada.join(&room, hub.name()).await;
+    ada.state(&room).await;
+    gate.shut_out(home.name());
+    wade(&home, &format!("rooms purge {room}")).await;
+    gate.hold("/make_leave/");
+    restart_and_erase(&mut home, &room).await;
+    gate.shut_out_nobody();
+
+    gate.hold_answers("/send_join/");
+    let tell_the_leave_meanwhile = async {
+        let is_taken = || gate.waiting().iter().any(|it| it.contains("/send_join/")).then_some(());
+        eventually("the hub has taken the join", async || is_taken()).await;
+        let asked = || gate.requests().iter().filter(|it| it.contains("_leave/")).count();
+        let before = asked();
+        gate.stop_holding("/make_leave/");
+        // By then it has had a template, and has either sent the leave or put that off.
+        let is_over = || asked() > before + 1 || gate.requests().concat().contains("/send_leave/");
+        eventually("the leave has had its turn", async || is_over().then_some(())).await;
+        gate.release();
+    };
+    tokio::join!(ada.join(&room, hub.name()), tell_the_leave_meanwhile);
+
+    bob.sees(&room, &ada.say(&room, "Back again").await).await;
+}
+
+#[tokio::test]
 async fn leaving_or_purging_a_room_that_is_known_only_by_an_invite_ends_that() {
     let world = World::new();
     let (home, hub) = tokio::join!(world.wade(), world.wade());
