@@ -38,8 +38,8 @@ pub(crate) fn quick() -> Result<()> {
     phases.run("installing PostgreSQL", postgres::install);
     let suites = phases.run("building the tests", suites::build).unwrap_or_default();
     phases.run_jobs("tests", |isolation| {
-        let mut jobs = plan::tests(&suites, Scope::Quick, &[], isolation)?;
-        jobs.extend(lints());
+        let mut jobs = Vec::from(lints());
+        jobs.extend(plan::tests(&suites, Scope::Quick, &[], isolation)?);
         Ok(jobs)
     });
     phases.end()
@@ -65,7 +65,9 @@ pub(crate) fn test(scenarios: Scenarios) -> Result<()> {
         (build_beside_installing(&phases), lab.join().expect("a phase does not panic"))
     });
     phases.run_jobs("tests and short scenarios", |isolation| {
-        let mut jobs = Vec::new();
+        let mut jobs = Vec::from(lints());
+        let examples = cargo("test --locked --workspace --doc");
+        jobs.push(Job::new("documentation", "examples", Needs::Share, examples));
         let short = if scenarios == Scenarios::All { SHORT_SCENARIOS } else { &[SMOKE] };
         for &(name, cores) in short.iter().filter(|_| has_lab) {
             jobs.push(scenario(name, cores, isolation)?);
@@ -74,9 +76,6 @@ pub(crate) fn test(scenarios: Scenarios) -> Result<()> {
             jobs.push(failovers(&suites, isolation)?);
         }
         jobs.extend(plan::tests(&suites, Scope::Everything, &[], isolation)?);
-        jobs.extend(lints());
-        let examples = cargo("test --locked --workspace --doc");
-        jobs.push(Job::new("documentation", "examples", Needs::Leftovers, examples));
         Ok(jobs)
     });
     let ((peak, min_cores), cores) = (PEAK, cores()?.len());
@@ -97,7 +96,7 @@ fn build_beside_installing(phases: &Phases) -> Vec<Suite> {
 fn lints() -> [Job; 2] {
     let clippy = cargo("clippy --locked --workspace --all-targets -- --deny warnings");
     [("format", cargo("fmt --all --check")), ("clippy", clippy)]
-        .map(|(name, command)| Job::new("lints", name, Needs::Leftovers, command))
+        .map(|(name, command)| Job::new("lints", name, Needs::Share, command))
 }
 
 fn scenario(name: &str, cores: usize, isolation: &Isolation) -> Result<Job> {

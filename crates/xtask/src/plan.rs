@@ -1,6 +1,10 @@
 //! Which tests a check runs, and what each needs of the machine.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::{
+    cmp::Reverse,
+    hash::{DefaultHasher, Hash, Hasher},
+    time::Duration,
+};
 
 use anyhow::Result;
 use wade_lab_postgres::STORE_VARIABLE;
@@ -24,14 +28,21 @@ const UNTIMED_SECURITY: &[&str] = &[
     "security::guessed_states::",
     "security::impersonation::",
     "security::members_word::",
+    "security::planted_keys::",
     "security::standing::",
     "security::unstorable_events::",
     "security::ways_in::",
+    "security::ways_out::",
     "security::witnesses::",
+];
+/// These are timed, though their modules are not.
+const OTHER_ATTACKS: &[&str] = &[
+    "a_provisional_join_gives_no_right_to_read_a_private_room",
+    "a_resident_that_refuses_a_join_leaves_no_key_behind",
 ];
 const ATTACK_CORES: usize = 4;
 
-/// The other end-to-end tests that a busy machine could fail: each has a limit of a few seconds.
+/// The other tests that a busy machine could fail. Most have a limit of a few seconds.
 const TIMED: &[&str] = &[
     "a_dead_server_whose_key_nobody_has_neither_fails_a_join_nor_keeps_the_room_partial",
     "a_newcomer_reads_though_its_plain_resident_has_not_told_the_room_of_it",
@@ -43,12 +54,23 @@ const TIMED: &[&str] = &[
     "an_omitted_member_is_banned_at_once_through_a_plain_resident_too",
     "settings_follow_into_a_room_that_is_created_with_a_predecessor_despite_a_crash",
     "waiting::refusals::",
+    // These stories do a minute's work within their limit, or race a server's timer.
+    "a_message_beside_a_join_that_lost_is_shown_after_a_rejoin",
+    "a_state_with_very_many_keyless_events_is_used",
+    "rooms_that_are_read_do_not_cut_another_rooms_count",
+    "the_disk_budget_outlasts_a_lost_connection_during_a_purge",
 ];
 const TIMED_CORES: usize = 2;
+
+/// The tests of the room engine, which have no clock.
+const ENGINE: &str = "wade_rooms";
 
 /// What these test is files, so theirs are on a real disk.
 const TESTS_OF_DISKS: &[&str] = &["disks::", "as_root::"];
 const SUITES_OF_DISKS: &[&str] = &["wade_store", "faults"];
+
+/// Turns a hang into a failure that has a name. Every test's own limits are far shorter.
+const HUNG_AFTER: Duration = Duration::from_mins(15);
 
 /// The long tests of the last run that was recorded, in the form of `target/test-times.tsv`.
 const LONG_TESTS: &str = include_str!("../long-tests.tsv");
@@ -93,13 +115,13 @@ pub(crate) fn tests(
     jobs.sort_by_cached_key(|job| {
         let mut hasher = DefaultHasher::new();
         (&job.group, &job.name).hash(&mut hasher);
-        (-recorded(&job.group, &job.name).map_or(0, |(seconds, _)| seconds as i64), hasher.finish())
+        (Reverse(recorded_seconds(&job.group, &job.name)), hasher.finish())
     });
     Ok(jobs)
 }
 
 fn job(test: &Test, group: &str, isolation: &Isolation) -> Job {
-    let (mut command, needs) = (isolation.apart(test.command()), needs(test, group));
+    let (mut command, needs) = (isolation.apart(test.command()), needs(test));
     // A limit on a send includes the disk's time, as it does for a user.
     let needs_a_disk = matches!(needs, Needs::OwnCores(_))
         || test.matches(TESTS_OF_DISKS)
@@ -107,28 +129,29 @@ fn job(test: &Test, group: &str, isolation: &Isolation) -> Job {
     if !needs_a_disk {
         isolation.spare_the_disk(&mut command);
     }
-    Job { must_say: Some("ok. 1 passed"), ..Job::new(group, &test.name, needs, command) }
+    let hung_after = (needs != Needs::Leftovers).then_some(HUNG_AFTER);
+    Job {
+        must_say: Some("ok. 1 passed"),
+        hung_after,
+        ..Job::new(group, &test.name, needs, command)
+    }
 }
 
-fn needs(test: &Test, group: &str) -> Needs {
+fn needs(test: &Test) -> Needs {
     let is_attack = test.name.starts_with("security::") && !test.matches(UNTIMED_SECURITY);
-    let usual_share = match test.suite.name.as_str() {
-        SEEDS => return Needs::Leftovers,
-        END_TO_END if is_attack => return Needs::OwnCores(ATTACK_CORES),
-        END_TO_END if test.matches(TIMED) => return Needs::OwnCores(TIMED_CORES),
-        END_TO_END if !test.is_ignored => 50,
-        STORIES => 30,
-        _ => 100,
-    };
-    let share = recorded(group, &test.name).map(|(seconds, cpu)| (100.0 * cpu / seconds) as usize);
-    // Even one that only waits has its busy moments.
-    Needs::Share(share.unwrap_or(usual_share).max(20))
+    let suite = test.suite.name.as_str();
+    match suite {
+        SEEDS => Needs::Leftovers,
+        // The long ones play random stories on every core that they see.
+        ENGINE if recorded_seconds(suite, &test.name).is_some() => Needs::Leftovers,
+        END_TO_END if is_attack || test.matches(OTHER_ATTACKS) => Needs::OwnCores(ATTACK_CORES),
+        END_TO_END | STORIES if test.matches(TIMED) => Needs::OwnCores(TIMED_CORES),
+        _ => Needs::Share,
+    }
 }
 
-/// The seconds that a long test took, and its seconds of CPU.
-fn recorded(group: &str, name: &str) -> Option<(f64, f64)> {
+fn recorded_seconds(group: &str, name: &str) -> Option<u64> {
     let end = format!("\t{group}\t{name}");
     let figures = LONG_TESTS.lines().find_map(|line| line.strip_suffix(&end))?;
-    let (seconds, cpu) = figures.split_once('\t')?;
-    Some((seconds.parse().ok()?, cpu.parse().ok()?))
+    figures.split_once('.')?.0.parse().ok()
 }

@@ -1,12 +1,19 @@
 //! Which job may start on which cores.
 
+use std::{collections::BTreeMap, ops::RangeInclusive};
+
 use anyhow::Result;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use super::Needs;
 
-/// Of every eight cores, so many are kept for jobs that need their own, until none of those is waiting.
-const KEPT_OF_EIGHT: usize = 5;
+/// So many jobs for each shared core may always run. Most tests wait for much of their time, so
+/// more are started while those cores have time to spare, up to the second number.
+const JOBS_FOR_A_CORE: RangeInclusive<usize> = 2..=6;
+/// The part of the shared cores that is not counted as spare, since it absorbs the jobs' bursts.
+const SLACK: f64 = 0.2;
+/// Each starts a thread for every core, and enough of those would add up to a high priority.
+const MAX_ON_LEFTOVERS: usize = 3;
 /// A job that shares sees no more cores than this, or each of its servers would start threads for all.
 const MAX_SEEN: usize = 8;
 
@@ -29,46 +36,59 @@ pub(super) struct Cores {
     /// Those of them that no job has.
     free: Vec<usize>,
     shared: Vec<usize>,
-    /// The hundredths of a core that jobs have of the shared ones.
-    taken: usize,
+    /// How many jobs are on the shared ones.
+    sharers: usize,
+    /// How many more those have had time for since they were last measured.
+    spare: usize,
+    on_leftovers: usize,
     /// Where in `shared` the next job's cores begin.
     next: usize,
 }
 
 impl Cores {
-    /// No job is to ask for more than `widest` of its own. On a small machine that keeps them all.
+    /// Half are kept, or as many as the `widest` job asks for. On a small machine that is all.
     pub(super) fn new(all: Vec<usize>, widest: usize) -> Self {
-        let kept = (all.len() * KEPT_OF_EIGHT / 8).max(widest).min(all.len());
+        let kept = (all.len() / 2).max(widest).min(all.len());
         let (free, shared) = (all[..kept].to_vec(), all[kept..].to_vec());
-        Self { all, kept, free, shared, taken: 0, next: 0 }
+        Self { all, kept, free, shared, sharers: 0, spare: 0, on_leftovers: 0, next: 0 }
+    }
+
+    /// Takes note of the part of each core that has lately been idle.
+    pub(super) fn note_idleness(&mut self, parts: &BTreeMap<usize, f64>) {
+        let spare = self.shared.iter().map(|core| parts.get(core).unwrap_or(&0.0) - SLACK);
+        self.spare = spare.sum::<f64>() as usize;
     }
 
     /// The cores on which such a job can start now, if there are any.
     pub(super) fn take(&mut self, needs: Needs) -> Option<Vec<usize>> {
+        let count = self.shared.len();
         match needs {
-            Needs::OwnCores(count) => {
-                let left = self.free.len().checked_sub(count.min(self.kept))?;
+            Needs::OwnCores(wanted) => {
+                let left = self.free.len().checked_sub(wanted.min(self.kept))?;
                 Some(self.free.split_off(left))
             }
-            Needs::Share(share) => {
-                let has_room = self.taken == 0 || self.taken + share <= self.shared.len() * 100;
-                (has_room && !self.shared.is_empty()).then(|| {
-                    self.taken += share;
-                    self.next = (self.next + 1) % self.shared.len();
+            Needs::Share => {
+                let each =
+                    if self.spare > 0 { JOBS_FOR_A_CORE.end() } else { JOBS_FOR_A_CORE.start() };
+                (self.sharers < each * count).then(|| {
+                    (self.sharers, self.spare) = (self.sharers + 1, self.spare.saturating_sub(1));
+                    self.next = (self.next + 1) % count;
                     let ring = self.shared.iter().cycle().skip(self.next);
-                    ring.take(self.shared.len().min(MAX_SEEN)).copied().collect()
+                    ring.take(count.min(MAX_SEEN)).copied().collect()
                 })
             }
-            // Even at the lowest priority they take memory, which a small machine may lack.
-            Needs::Leftovers => (!self.shared.is_empty()).then(|| self.all.clone()),
+            Needs::Leftovers => (self.on_leftovers < MAX_ON_LEFTOVERS.min(count)).then(|| {
+                self.on_leftovers += 1;
+                self.all.clone()
+            }),
         }
     }
 
     pub(super) fn give_back(&mut self, needs: Needs, cores: &[usize]) {
         match needs {
             Needs::OwnCores(_) => self.free.extend(cores),
-            Needs::Share(share) => self.taken -= share,
-            Needs::Leftovers => {}
+            Needs::Share => self.sharers -= 1,
+            Needs::Leftovers => self.on_leftovers -= 1,
         }
     }
 
@@ -80,18 +100,37 @@ impl Cores {
 
 #[cfg(test)]
 mod tests {
+    use std::{collections::BTreeSet, iter};
+
     use super::*;
+
+    fn take_all(cores: &mut Cores, needs: Needs) -> Vec<Vec<usize>> {
+        iter::from_fn(|| cores.take(needs)).collect()
+    }
 
     #[test]
     fn a_job_with_cores_of_its_own_meets_no_other_test_on_them() {
         let mut cores = Cores::new((0..32).collect(), 4);
-        let own = Vec::from_iter(std::iter::from_fn(|| cores.take(Needs::OwnCores(4))).flatten());
+        let own = take_all(&mut cores, Needs::OwnCores(3)).concat();
         cores.share_the_free_ones();
-        let shared = Vec::from_iter(std::iter::from_fn(|| cores.take(Needs::Share(50))));
+        let shared = take_all(&mut cores, Needs::Share).concat();
 
-        assert_eq!(std::collections::BTreeSet::from_iter(&own).len(), own.len());
-        assert_eq!(shared.len(), (32 - own.len()) * 2);
-        assert!(shared.iter().flatten().all(|core| !own.contains(core)));
+        assert_eq!((own.len(), BTreeSet::from_iter(&own).len()), (15, 15));
+        assert_eq!(BTreeSet::from_iter(&shared).len(), 17);
+        assert!(shared.iter().all(|core| !own.contains(core)));
+    }
+
+    #[test]
+    fn more_jobs_start_only_while_the_shared_cores_have_time_to_spare() {
+        let mut cores = Cores::new((0..8).collect(), 0);
+        let mut starts_at = |idle: f64| {
+            cores.note_idleness(
+                &(0..8).map(|core| (core, if core < 4 { 1.0 } else { idle })).collect(),
+            );
+            take_all(&mut cores, Needs::Share).len()
+        };
+        assert_eq!([0.0, 0.1, 0.75, 0.0].map(&mut starts_at), [8, 0, 2, 0]);
+        assert_eq!([1.0; 9].map(starts_at).iter().sum::<usize>(), 24 - 10);
     }
 
     #[test]
@@ -100,13 +139,12 @@ mod tests {
         let own = cores.take(wide).unwrap();
         assert_eq!(own, [0, 1]);
         cores.share_the_free_ones();
-        for needs in [Needs::OwnCores(1), Needs::Share(1), Needs::Leftovers] {
+        for needs in [Needs::OwnCores(1), Needs::Share, Needs::Leftovers] {
             assert_eq!(cores.take(needs), None);
         }
 
         cores.give_back(wide, &own);
         cores.share_the_free_ones();
-        assert!(cores.take(Needs::Share(400)).is_some(), "a large share still gets its turn");
-        assert_eq!(cores.take(Needs::Share(1)), None);
+        assert_eq!(take_all(&mut cores, Needs::Share).len(), 4);
     }
 }

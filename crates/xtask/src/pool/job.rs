@@ -23,8 +23,8 @@ const LOWEST_PRIORITY: i32 = 19;
 pub(crate) enum Needs {
     /// It holds something to a limit in seconds, so no other test may use these cores meanwhile.
     OwnCores(usize),
-    /// It keeps about this many hundredths of a core busy, and waits for the rest of its time.
-    Share(usize),
+    /// It may run beside others, as long as the cores keep up with them all.
+    Share,
     /// It never looks at the real clock, so it takes whatever the others leave of all the cores.
     Leftovers,
 }
@@ -37,13 +37,15 @@ pub(crate) struct Job {
     pub needs: Needs,
     /// Words that it must print. A test program also succeeds if a name matches nothing.
     pub must_say: Option<&'static str>,
+    /// It is killed if it takes longer.
+    pub hung_after: Option<Duration>,
 }
 
 /// A job that has been started.
 pub(super) struct Running {
     pub job: Job,
     pub cores: Vec<usize>,
-    pub began: Instant,
+    began: Instant,
     child: Child,
     logs: PathBuf,
 }
@@ -60,7 +62,14 @@ pub(crate) struct Outcome {
 
 impl Job {
     pub(crate) fn new(group: &str, name: &str, needs: Needs, command: Command) -> Self {
-        Self { group: group.to_owned(), name: name.to_owned(), command, needs, must_say: None }
+        Self {
+            group: group.to_owned(),
+            name: name.to_owned(),
+            command,
+            needs,
+            must_say: None,
+            hung_after: None,
+        }
     }
 
     /// Starts it on `cores`, with a folder of its own under `logs`. `on_exit` is called from another thread.
@@ -95,9 +104,11 @@ impl Job {
 }
 
 impl Running {
-    pub(super) fn kill(&mut self) {
-        // It fails only if the process is already gone.
-        _ = self.child.kill();
+    pub(super) fn kill_if_hung(&mut self) {
+        if self.job.hung_after.is_some_and(|limit| self.began.elapsed() > limit) {
+            // It fails only if the process is already gone.
+            _ = self.child.kill();
+        }
     }
 
     /// For a job that has exited.

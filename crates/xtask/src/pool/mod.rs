@@ -3,6 +3,7 @@
 //! Each job runs once. Nothing is retried, and a failure stops nothing else.
 
 mod cores;
+mod idleness;
 mod job;
 mod summary;
 
@@ -10,20 +11,19 @@ use std::{
     collections::{BTreeMap, VecDeque},
     path::Path,
     sync::mpsc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
 
-use self::{cores::Cores, job::Running};
+use self::{cores::Cores, idleness::Idleness, job::Running};
 pub(crate) use self::{
     cores::cores,
     job::{Job, Needs, Outcome},
     summary::{print_failures, print_totals, write_times},
 };
 
-/// Turns a hang into a failure that has a name. Every test's own limits are far shorter.
-const HUNG_AFTER: Duration = Duration::from_mins(20);
+const MEASURE_EVERY: Duration = Duration::from_millis(250);
 
 /// Starts the jobs of each kind of [`Needs`] in the order given. Those that fail leave a folder in `logs`.
 pub(crate) fn run(jobs: Vec<Job>, logs: &Path) -> Result<Vec<Outcome>> {
@@ -34,13 +34,18 @@ pub(crate) fn run(jobs: Vec<Job>, logs: &Path) -> Result<Vec<Outcome>> {
                 widest = count.max(widest);
                 own.push_back(job);
             }
-            Needs::Share(_) => sharing.push_back(job),
+            Needs::Share => sharing.push_back(job),
             Needs::Leftovers => patient.push_back(job),
         }
     }
     let (mut cores, mut outcomes) = (Cores::new(cores()?, widest), Vec::new());
     let (mut running, (exit, exits)) = (BTreeMap::<usize, Running>::new(), mpsc::channel());
+    let (mut idleness, mut measured) = (Idleness::new(), Instant::now());
     loop {
+        if measured.elapsed() >= MEASURE_EVERY {
+            cores.note_idleness(&idleness.measure());
+            measured = Instant::now();
+        }
         let mut start_from = |queue: &mut VecDeque<Job>, cores: &mut Cores| {
             while let Some(taken) = queue.front().and_then(|job| cores.take(job.needs)) {
                 let job = queue.pop_front().expect("it has a front");
@@ -59,21 +64,19 @@ pub(crate) fn run(jobs: Vec<Job>, logs: &Path) -> Result<Vec<Outcome>> {
             assert!(own.is_empty() && sharing.is_empty() && patient.is_empty(), "jobs are left");
             return Ok(outcomes);
         }
-        if let Ok(number) = exits.recv_timeout(Duration::from_secs(10)) {
+        if let Ok(number) = exits.recv_timeout(MEASURE_EVERY) {
             let ended = running.remove(&number).expect("each job exits once");
             cores.give_back(ended.job.needs, &ended.cores);
             outcomes.push(ended.finish()?);
             summary::print_line(&outcomes[outcomes.len() - 1]);
         }
-        // What has only the leftovers may rightly take any time.
-        let limited = running.values_mut().filter(|it| it.job.needs != Needs::Leftovers);
-        limited.filter(|it| it.began.elapsed() > HUNG_AFTER).for_each(Running::kill);
+        running.values_mut().for_each(Running::kill_if_hung);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
+    use std::{collections::BTreeSet, fs};
 
     use super::*;
     use crate::shell::command;
@@ -90,16 +93,23 @@ mod tests {
         let jobs = vec![
             job("fails", Needs::OwnCores(1000), "echo done; touch $FAILED_TEST_LOGS/a.log; false"),
             job("passes", Needs::OwnCores(1), "echo done"),
-            job("mute", Needs::Share(100), "true"),
+            job("mute", Needs::Share, "true"),
             job("waits", Needs::Leftovers, "echo done"),
+            Job {
+                hung_after: Some(Duration::ZERO),
+                ..job("hangs", Needs::Share, "exec sleep 600")
+            },
         ];
 
         let outcomes = run(jobs, &logs).unwrap();
 
-        let failed = outcomes.iter().filter(|it| it.failure.is_some()).map(|it| &it.name);
-        assert_eq!(Vec::from_iter(failed), ["fails", "mute"]);
-        assert_eq!(fs::read_to_string(runs).unwrap().lines().count(), 4);
-        assert_eq!(fs::read_dir(logs.join("group")).unwrap().count(), 2);
+        let failed = outcomes.iter().filter(|it| it.failure.is_some()).map(|it| &*it.name);
+        assert_eq!(BTreeSet::from_iter(failed), ["fails", "hangs", "mute"].into());
+        assert_eq!(
+            fs::read_to_string(runs).unwrap().lines().filter(|&it| it != "hangs").count(),
+            4
+        );
+        assert_eq!(fs::read_dir(logs.join("group")).unwrap().count(), 3);
         assert!(logs.join("group/fails/a.log").exists());
     }
 }
