@@ -387,6 +387,10 @@ impl Scenario {
             "gossip hosts are among the founders that are not plain"
         );
         ensure!(
+            load.gossip_hosts == 0 || self.faults.is_empty(),
+            "light origins never learn what a server has taken, so they cannot be judged under faults"
+        );
+        ensure!(
             self.raid
                 .is_none_or(|raid| raid.joins > 0 && raid.servers > 0 && servers.residents > 0),
             "a raid needs servers, joins, and a resident to moderate it"

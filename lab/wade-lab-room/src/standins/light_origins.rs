@@ -7,12 +7,13 @@
 use std::{collections::HashMap, io, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures_util::{Stream, stream};
+use futures_util::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use ruma::{OwnedServerName, RoomId, ServerName};
 use tokio::time::sleep;
+use wade_lab_check::history::{Id, Push, Recorder};
 
-use super::{StandIn, tally::Counter};
+use super::{StandIn, outbox::Outgoing, short, tally::Counter};
 use crate::{Call, FederationClient};
 
 pub(super) const EXTENSION: &str = "org.riverbendcommons.relay";
@@ -23,21 +24,33 @@ const HEARTBEAT: &[u8] = b":\n\n";
 const MAX_UNREAD_BYTES: usize = 64 << 20;
 const BETWEEN_VISITS: Duration = Duration::from_secs(1);
 
-/// For each host, what it has yet to read.
 pub(super) struct LightOrigins {
-    unread: HashMap<OwnedServerName, Arc<Mutex<Vec<u8>>>>,
+    unread: HashMap<OwnedServerName, Arc<Mutex<Unread>>>,
+    recorder: Recorder,
     counter: Counter,
 }
 
+/// What one host has yet to read.
+#[derive(Default)]
+struct Unread {
+    lines: Vec<u8>,
+    events: Vec<Id>,
+}
+
 impl LightOrigins {
-    pub(super) fn new(hosts: &[OwnedServerName], counter: Counter) -> Self {
-        Self { unread: hosts.iter().map(|host| (host.clone(), Arc::default())).collect(), counter }
+    pub(super) fn new(hosts: &[OwnedServerName], recorder: Recorder, counter: Counter) -> Self {
+        Self {
+            unread: hosts.iter().map(|host| (host.clone(), Arc::default())).collect(),
+            recorder,
+            counter,
+        }
     }
 
-    pub(super) fn write(&self, pdu: &[u8]) {
+    pub(super) fn write(&self, event: &Outgoing) {
         for mut unread in self.unread.values().map(|it| it.lock()) {
-            if unread.len() < MAX_UNREAD_BYTES {
-                unread.extend([b"data: pdu ", pdu, b"\n\n"].concat());
+            if unread.lines.len() < MAX_UNREAD_BYTES {
+                unread.lines.extend([b"data: pdu ", &event.pdu[..], b"\n\n"].concat());
+                unread.events.push(short(event.id));
             } else {
                 self.counter.count(|tally| &mut tally.dropped);
             }
@@ -45,14 +58,23 @@ impl LightOrigins {
     }
 
     /// The stream for a server that follows its guest back, if that is one of the hosts.
+    ///
+    /// A stream has no answers, so what is written to it counts as acknowledged.
     pub(super) fn stream(
         &self,
+        guest: &ServerName,
         host: &ServerName,
     ) -> Option<impl Stream<Item = io::Result<Bytes>> + use<>> {
-        Some(stream::unfold(self.unread.get(host)?.clone(), async |unread| {
-            sleep(TICK).await;
-            let news = mem::take(&mut *unread.lock());
-            Some((Ok(if news.is_empty() { HEARTBEAT.into() } else { news.into() }), unread))
+        let (unread, recorder) = (self.unread.get(host)?.clone(), self.recorder.clone());
+        let (from, to) = (guest.to_string(), host.to_string());
+        Some(stream::repeat(TICK).then(sleep).map(move |()| {
+            let Unread { lines, events } = mem::take(&mut *unread.lock());
+            if events.is_empty() {
+                return Ok(HEARTBEAT.into());
+            }
+            let (from, to, now) = (from.clone(), to.clone(), recorder.now());
+            recorder.record(Push { from, to, sent: now, done: now, acknowledged: events });
+            Ok(lines.into())
         }))
     }
 

@@ -131,7 +131,8 @@ impl StandIns {
         let client = Arc::new(client.with_discovery(layout.discovery.clone()));
         let replica = Arc::new(RwLock::new(Replica::new(room, layout, shard, counter.clone())));
         let keyring = Arc::new(Keyring::new(room, layout, client.clone()));
-        let light_origins = LightOrigins::new(&layout.gossip_hosts, counter.clone());
+        let light_origins =
+            LightOrigins::new(&layout.gossip_hosts, recorder.clone(), counter.clone());
         let outbox =
             Arc::new(Outbox::new(client.clone(), light_origins, recorder.clone(), counter.clone()));
         let intake = Arc::new(Intake {

@@ -80,7 +80,7 @@ impl Outbox {
         from: &Arc<StandIn>,
         to: Vec<Destination>,
     ) {
-        self.light_origins.write(&event.pdu);
+        self.light_origins.write(&event);
         let event = Arc::new(event);
         let (mut lanes, mut opened) = (self.lanes.lock(), Vec::new());
         for destination in to {

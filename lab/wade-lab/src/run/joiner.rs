@@ -9,7 +9,7 @@ use tokio::{
     sync::watch,
     time::{sleep, timeout},
 };
-use wade_lab_check::history::{Answer, Join, Members, Probe, Question, Time};
+use wade_lab_check::history::{Answer, Failure, Join, Members, Probe, Question, Time};
 use wade_lab_faults::HostId;
 
 use super::{
@@ -213,6 +213,10 @@ impl Joiner<'_> {
             }
             match outcome {
                 Err(failure) if is_passing(&failure) => backoff.wait().await,
+                // A resident that does not serve the room yet says this, and the wait is what is measured.
+                Err(Failure::Refused { status: 404, .. }) if self.plan.follows.is_some() => {
+                    backoff.wait().await;
+                }
                 outcome => return outcome.ok(),
             }
         }

@@ -71,7 +71,7 @@ impl Api {
         if let ["_matrix", "federation", "unstable", light_origins::EXTENSION, _] =
             request.path()[..]
             && let Ok(host) = request.authenticate(at, &self.keyring).await
-            && let Some(stream) = self.outbox.light_origins.stream(&host)
+            && let Some(stream) = self.outbox.light_origins.stream(&at.caller.name, &host)
         {
             return Response::new(Body::new(stream.map_ok(Frame::data).boxed()));
         }
