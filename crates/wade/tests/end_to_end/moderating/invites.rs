@@ -50,7 +50,9 @@ async fn a_wave_of_invites_is_cut_short_and_one_command_clears_it_though_its_ser
     for _ in 0..10 {
         eve.create_room(json!({ "invite": [ada.id] })).await;
     }
-    eve.post("/createRoom", json!({ "invite": [ada.id] })).await.refused(429, "M_LIMIT_EXCEEDED");
+    eve.post("/createRoom", json!({ "invite": [ada.id] })).await.refused(424, "M_UNKNOWN");
+    let room = eve.create_room(json!({})).await;
+    eve.act(&room, "invite", &ada).await.refused(429, "M_LIMIT_EXCEEDED");
     let wanted = bob.create_room(json!({ "invite": [ada.id] })).await;
     hostile.kill();
     assert_eq!(wade(&home, "invites list").await.matches(&eve.id).count(), 10);
