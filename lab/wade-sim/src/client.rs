@@ -4,7 +4,7 @@ use std::{cell::RefCell, fmt, time::Duration};
 
 use anyhow::{Result, anyhow};
 use bytes::Bytes;
-use http::{Method, Request, header};
+use http::{Method, Request, Response, header};
 use http_body_util::{BodyExt, Full};
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
@@ -19,6 +19,7 @@ use crate::{
 
 /// Longer than any sync waits.
 const TIMEOUT: Duration = Duration::from_mins(11);
+const INTERIM: &str = "org.riverbendcommons.interim_state";
 pub(crate) const OPERATOR_TOKEN: &str = "operator";
 
 #[derive(Debug)]
@@ -99,6 +100,11 @@ impl Client {
         self.request(Method::GET, path, Bytes::new()).await
     }
 
+    /// Whether the answer is flagged as coming from an interim state.
+    pub(crate) async fn is_flagged(&self, path: &str) -> Result<bool> {
+        Ok(self.exchange(Method::GET, path, Bytes::new()).await?.headers().contains_key(INTERIM))
+    }
+
     pub(crate) async fn post(&self, path: &str, body: Value) -> Answer {
         self.request(Method::POST, path, body.to_string().into()).await
     }
@@ -109,7 +115,9 @@ impl Client {
 
     async fn request(&self, method: Method, path: &str, body: Bytes) -> Answer {
         let exchange = timeout(TIMEOUT, self.exchange(method, path, body)).await;
-        match exchange.unwrap_or_else(|_| Err(anyhow!("timed out"))).map_err(Failure::Unanswered)? {
+        let answer = exchange.unwrap_or_else(|_| Err(anyhow!("timed out")));
+        let (head, body) = answer.map_err(Failure::Unanswered)?.into_parts();
+        match (head.status.as_u16(), body) {
             (200, body) => Ok(body),
             (status, body) => Err(Failure::Refused {
                 status,
@@ -119,7 +127,7 @@ impl Client {
         }
     }
 
-    async fn exchange(&self, method: Method, path: &str, body: Bytes) -> Result<(u16, Value)> {
+    async fn exchange(&self, method: Method, path: &str, body: Bytes) -> Result<Response<Value>> {
         let api = if path.starts_with("/_") { "" } else { "/_matrix/client/v3" };
         let request = Request::builder()
             .method(method)
@@ -130,7 +138,7 @@ impl Client {
         let (mut sender, connection) = http1::handshake(TokioIo::new(socket)).await?;
         tokio::spawn(connection);
         let (head, body) = sender.send_request(request).await?.into_parts();
-        Ok((head.status.as_u16(), serde_json::from_slice(&body.collect().await?.to_bytes())?))
+        Ok(Response::from_parts(head, serde_json::from_slice(&body.collect().await?.to_bytes())?))
     }
 }
 

@@ -16,7 +16,7 @@ use super::{
 use crate::{
     disk::Events,
     network::Host,
-    pdu::Pdu,
+    pdu::{MESSAGE, Pdu},
     server::Server,
     story::{people::Person, world::World},
 };
@@ -34,6 +34,18 @@ pub(super) enum Limit {
     OpenRoom,
     /// Only a parent whose every copy is destroyed closes the message.
     LostParent,
+    /// A destroyed parent hides whether a message follows a server's join, so that server is not given it.
+    JoinBehindLostParent,
+    /// A server sent its own message to one whose removal a liar had hidden, and the liar may read it.
+    HiddenRemoval,
+    /// A message came while its sender's join had lost, and so soft-failed.
+    LostJoin,
+    /// A server flags its state, since an event from outside the room would change it.
+    Contested,
+    /// A server flags its state, and a peer has lied to it.
+    Disputed,
+    /// A server flags its state, in which a dead server has used power.
+    SecondHandKey,
 }
 
 impl Limit {
@@ -81,13 +93,22 @@ pub(super) fn of_giving(
             let since = disk.first_had(&world.room, message.id()).filter(|&since| since <= at)?;
             Some((disk, since))
         }) {
+            let is_own = message.origin() == Some(giver.host);
+            let liar = world.servers.iter().find(|it| {
+                it.liar.as_ref().is_some_and(|liar| liar.has_deceived(&giver.name, since))
+            });
+            if let Some(liar) = liar.filter(|_| is_own)
+                && let Some(believed) = disk.state_before(&world.room, message, since)?
+                && has_hidden_a_removal(record, liar.host, &believed, them, message)?
+            {
+                return Ok(Some(Cause::Limit(Limit::HiddenRemoval)));
+            }
             for then in [since, at].into_iter().filter(|&it| is_deceived(world, giver, it)) {
                 let believed = disk.state_before(&world.room, message, then)?;
                 if is_false(record, believed, them, message)? {
                     bug = Some(OpenBug::FalseState);
                 }
             }
-            let is_own = message.origin() == Some(giver.host);
             let decided = if is_own { since } else { since.max(at.saturating_sub(IN_FLIGHT)) };
             let held = disk.events_at(&world.room, decided)?;
             if held.is_partial && lacks_what_closes(record, &held, them, message)? {
@@ -173,7 +194,54 @@ pub(super) fn is_false(
     }))
 }
 
-fn is_deceived(world: &World, server: &Server, by: Duration) -> bool {
+/// Whether `them` are joined only in the state that its sender's server `believed` to be before `message`, while
+/// the `liar` is truly joined there. It then gets the message too, and no rule could keep it from passing that on.
+pub(super) fn has_hidden_a_removal(
+    record: &Record,
+    liar: Host,
+    believed: &BTreeSet<Id>,
+    them: Audience<'_>,
+    message: &Pdu,
+) -> Result<bool> {
+    let truth = record.state_before(message)?;
+    Ok(believed.iter().any(|&id| them.is_made(&["join"], &record[id].pdu))
+        && !them.is(&["join"], record, &truth)
+        && record.has_user(&truth, liar, &["join"]))
+}
+
+/// Whether `message` has a destroyed ancestor, and no surviving events lead from it to the join by which `host` last
+/// entered the room. It may then be from before that join.
+pub(super) fn may_precede_entry(record: &Record, host: Host, message: &Pdu) -> Result<bool> {
+    let mut entry = None;
+    for Entry { pdu, verdict, .. } in record.entries() {
+        if *verdict == Verdict::Accepted
+            && Audience::Server(host).is_made(&["join"], pdu)
+            && !record.has_user(&record.state_before(pdu)?, host, &["join"])
+        {
+            entry = Some(pdu.id());
+        }
+    }
+    let known = record.surviving_ancestry(message);
+    let is_orphan = |id: &Id| record[*id].pdu.prev_events.iter().any(|&it| record.is_destroyed(it));
+    Ok(message.kind == MESSAGE
+        && known.iter().any(is_orphan)
+        && entry.is_some_and(|entry| !known.contains(&entry)))
+}
+
+/// Whether the sender of `message` was out by the events that a server `held` just before it came, though no exit of
+/// theirs is among those that the message does not follow. So their join had lost in resolution.
+pub(super) fn had_join_lost(record: &Record, held: &Events, message: &Pdu) -> Result<bool> {
+    let state = record.state_of_accepted(held.stored.iter().map(Pdu::id))?;
+    let (sender, earlier) = (Audience::User(&message.sender), record.ancestry([message.id()]));
+    let is_news = |pdu: &&Pdu| !earlier.contains(&pdu.id());
+    Ok(!held.is_partial
+        && held.stored.iter().any(|pdu| pdu.is_join_of(&message.sender))
+        && !sender.is(&["join"], record, &state)
+        && !held.in_state().any(|pdu| pdu.is_join_of(&message.sender))
+        && !held.stored.iter().filter(is_news).any(|pdu| sender.is_made(&["leave", "ban"], pdu)))
+}
+
+pub(super) fn is_deceived(world: &World, server: &Server, by: Duration) -> bool {
     world.servers.iter().flat_map(|it| &it.liar).any(|liar| liar.has_deceived(&server.name, by))
 }
 

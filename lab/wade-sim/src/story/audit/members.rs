@@ -7,6 +7,7 @@ use wade_lab_check::{NamedState, history::Id};
 
 use super::{
     contents::{FirstGiven, check_syncs},
+    flags,
     record::{Holding, Record},
     unreachable::heads_offered,
 };
@@ -40,6 +41,8 @@ pub(super) struct Room<'a> {
     pub first_given: FirstGiven,
     /// The events of dead servers whose key some member cannot get.
     keyless: BTreeSet<Id>,
+    /// The servers that [rightly flag](flags) a state which may be another.
+    flagged: BTreeSet<Host>,
 }
 
 impl<'a> Room<'a> {
@@ -52,14 +55,26 @@ impl<'a> Room<'a> {
         for person in world.living() {
             answers.push((person, at_home(world, &person.client).await?));
         }
-        let state = final_state(world, record, &answers)?;
+        let claims = Vec::from_iter(answers.iter().filter_map(|(person, answer)| match answer {
+            AtHome::Joined(state) => Some((*person, state)),
+            _ => None,
+        }));
+        let flagged = flags::check(world, record, &keyless, &claims).await?;
+        let state = final_state(world, record, &claims, &flagged)?;
         let counted = |is_wanted: fn(&AtHome) -> bool| {
             let people = answers.iter().filter(|(_, answer)| is_wanted(answer)).map(|it| it.0);
             Vec::from_iter(people.filter(|it| record.membership(&state, &it.client.id) == "join"))
         };
         let members = counted(|answer| matches!(answer, AtHome::Joined(_)));
         let locked_out = counted(|answer| matches!(answer, AtHome::LockedOut));
-        let room = Self { state, members, locked_out, first_given: FirstGiven::default(), keyless };
+        let room = Self {
+            state,
+            members,
+            locked_out,
+            first_given: FirstGiven::default(),
+            keyless,
+            flagged,
+        };
         for (person, answer) in &answers {
             room.check_membership(world, record, person, answer).await?;
         }
@@ -91,6 +106,7 @@ impl<'a> Room<'a> {
                 ensure!(is_in, "saved: the room counts {id} in, and their server is not in it");
                 return Ok(());
             }
+            (false, AtHome::Joined(_)) if self.flagged.contains(host) => return Ok(()),
             (false, AtHome::Joined(_)) => {
                 // What another homeserver does with what it has been given is its own affair (limit 4).
                 let is_told = holds_the_removal(record, *host, id, event)?;
@@ -123,8 +139,10 @@ impl<'a> Room<'a> {
     ) -> Result<()> {
         let (id, (state, contents)) = (&person.client.id, state_for(world, &person.client).await?);
         let theirs = with_keyless(record, &self.keyless, &self.state, person.client.host, &state);
-        agree(record, &theirs, &self.state)
-            .with_context(|| format!("converge: {id} and the oracle differ"))?;
+        if !self.flagged.contains(&person.client.host) {
+            agree(record, &theirs, &self.state)
+                .with_context(|| format!("converge: {id} and the oracle differ"))?;
+        }
         self.first_given.check(world, record, id, &contents)?;
 
         // A lazy client may lack members, but none that it has may be wrong.
@@ -132,7 +150,7 @@ impl<'a> Room<'a> {
         ensure!(picture.is_joined, "join: {id} is joined, and is not shown the room");
         ensure!(!picture.is_partial, "join: {id} still has partial state");
         let is_joined = |(kind, user): &&(String, String)| {
-            kind == MEMBER && record.membership(&self.state, user) == "join"
+            kind == MEMBER && record.membership(&theirs, user) == "join"
         };
         let (told, count) = (picture.joined_members, owed.keys().filter(is_joined).count() as u64);
         let is_right = told.is_none_or(|told| told == count);
@@ -187,19 +205,20 @@ async fn at_home(world: &World, client: &Client) -> Result<AtHome> {
     Ok(AtHome::Out)
 }
 
-/// Of the states that the oracle allows, the first that most servers with repair have.
+/// Of the states that the oracle allows, the first that most servers with repair have. The `flagged` are heard
+/// only if there is no other.
 fn final_state(
     world: &World,
     record: &Record,
-    answers: &[(&Person, AtHome)],
+    claims: &[(&Person, &NamedState)],
+    flagged: &BTreeSet<Host>,
 ) -> Result<NamedState> {
-    let claims = answers.iter().filter_map(|(person, answer)| match answer {
-        AtHome::Joined(state) if world.home_of(person).manner != Manner::Passive => {
-            Some((&person.client.id, state))
-        }
-        _ => None,
-    });
-    let (users, claims): (Vec<_>, Vec<_>) = claims.unzip();
+    let active = claims.iter().filter(|it| world.home_of(it.0).manner != Manner::Passive);
+    let (doubtful, firm): (Vec<(&Person, &NamedState)>, Vec<_>) =
+        active.partition(|it| flagged.contains(&it.0.client.host));
+    let are_firm = !firm.is_empty();
+    let claims = if are_firm { firm } else { doubtful };
+    let claims = Vec::from_iter(claims.iter().map(|it| it.1));
     let mut best: Option<(usize, NamedState)> = None;
     for state in record.histories_for_verdicts().flat_map(Record::final_states) {
         let state = state?;
@@ -225,12 +244,7 @@ fn final_state(
             }
         }
     }
-    // If no server has a state that the oracle allows, it matters whether they differ among themselves.
-    for (user, claim) in users.iter().zip(&claims).filter(|_| most == 0) {
-        agree(record, claim, claims[0])
-            .with_context(|| format!("converge: {user} and {} differ", users[0]))?;
-    }
-    if let Some(&claim) = claims.first().filter(|_| most == 0) {
+    if let Some(&claim) = claims.first().filter(|_| most == 0 && are_firm) {
         let distance = |state: &NamedState| {
             state.keys().chain(claim.keys()).filter(|&key| state.get(key) != claim.get(key)).count()
         };

@@ -5,6 +5,7 @@ mod audience;
 mod contents;
 mod disclosed;
 mod filled;
+mod flags;
 mod limits;
 mod members;
 mod open_bugs;
@@ -31,6 +32,8 @@ use super::{SILENCE, Twist, people::Person, world::World};
 use crate::{client::Client, kernel::now, network::Host, pdu::MEMBER, server::Manner};
 
 const JOIN_LIMIT: Duration = Duration::from_secs(3);
+/// A late message wakes the sync within five seconds (ruling 15), and a follower may rest for four more.
+const NOTICE: Duration = Duration::from_secs(10);
 /// Long enough for a server to fetch the state at an old event.
 const FETCHING: Duration = Duration::from_mins(2);
 
@@ -70,6 +73,13 @@ pub(super) async fn all(world: &World, not_shown: &[&Person]) -> Result<()> {
     for &person in &active {
         room.check_state(world, record, person).await?;
     }
+    let check_told = async || {
+        for &person in &active {
+            Reader { world, record, person, honest }.check_told().await?;
+        }
+        anyhow::Ok(())
+    };
+    check_told().await?;
     let mut withheld = Vec::new();
     for &person in &room.members {
         let timeline = Timeline::as_held(world, &person.client).await?;
@@ -79,9 +89,11 @@ pub(super) async fn all(world: &World, not_shown: &[&Person]) -> Result<()> {
             let reader = Reader { world, record, person, honest };
             reader.check_unasked(&timeline)?;
             reader.check_redactions(&timeline).await?;
-            reader.check_told().await?;
         }
     }
+    // One member's reading can have another's server fetch old messages.
+    sleep(NOTICE).await;
+    check_told().await?;
     for &person in &room.locked_out {
         withheld.extend(saved::check_held(world, record, room, person, &BTreeSet::new()).await?);
     }

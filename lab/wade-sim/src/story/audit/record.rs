@@ -229,12 +229,17 @@ impl Record {
         self.walk(events, |_| true)
     }
 
+    /// `event` and those that it descends from by way of surviving events alone.
+    pub(super) fn surviving_ancestry(&self, event: &Pdu) -> BTreeSet<Id> {
+        self.walk([event.id()], |it| !it.holders.is_empty())
+    }
+
     /// The first of `events` that is followed by one of its ancestors, and that ancestor.
     pub(super) fn first_before_an_ancestor(&self, events: &[Id]) -> Option<(&Pdu, &Pdu)> {
         events.iter().enumerate().find_map(|(at, &id)| {
             let early = self.get(id)?;
             // Nobody can know what an event descended from once its every copy is destroyed (limit 1).
-            let ancestry = self.walk([id], |it| !it.holders.is_empty());
+            let ancestry = self.surviving_ancestry(&early.pdu);
             let late = events[at + 1..].iter().find(|later| ancestry.contains(later))?;
             Some((&early.pdu, &self[*late].pdu))
         })
@@ -321,10 +326,13 @@ impl Record {
 
     /// The current state if all the events that `host` has stored counted.
     pub(super) fn state_of_events_on(&self, host: Host) -> Result<NamedState> {
-        let counts = |it: &&Entry| {
-            it.verdict == Verdict::Accepted && it.holders.get(&host) == Some(&Holding::Stored)
-        };
-        self.state_after_all(&self.entries().filter(counts).map(|it| it.pdu.id()).collect())
+        let is_stored = |it: &&Entry| it.holders.get(&host) == Some(&Holding::Stored);
+        self.state_of_accepted(self.entries().filter(is_stored).map(|it| it.pdu.id()))
+    }
+
+    /// The current state if all of `events` counted that are accepted.
+    pub(super) fn state_of_accepted(&self, events: impl Iterator<Item = Id>) -> Result<NamedState> {
+        self.state_after_all(&events.filter(|&id| self[id].verdict == Verdict::Accepted).collect())
     }
 
     fn state_after_all(&self, events: &BTreeSet<Id>) -> Result<NamedState> {

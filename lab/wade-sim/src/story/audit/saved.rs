@@ -8,6 +8,7 @@ use tokio::time::sleep;
 use wade_lab_check::history::Id;
 
 use super::{
+    limits::{Limit, may_precede_entry},
     members::Room,
     record::{Entry, Fate, Holding, Record},
 };
@@ -112,6 +113,10 @@ pub(super) async fn check_held<'a>(
         let repairs = |&(&host, _): &(&Host, _)| world.servers[host].manner != Manner::Passive;
         let best = holders.iter().filter(repairs).map(|(_, &holding)| holding).max();
         if holders.get(&host).copied() < best.or(Some(Holding::Pending)) {
+            if may_precede_entry(record, host, pdu)? {
+                Limit::JoinBehindLostParent.count(world);
+                continue;
+            }
             bail!("saved: s{host} lacks {pdu}, which is {fate:?} and held by {holders:?}");
         }
         if let Some(asker) = asker.filter(|_| *fate == Fate::Sound && is_receipt(pdu.id())) {
@@ -160,8 +165,8 @@ pub(super) struct Withheld<'a> {
 }
 
 impl Withheld<'_> {
-    /// Without the extensions, a server that has a message only stripped may at first leave it to an honest one
-    /// that gives it whole (ruling 26).
+    /// Without the extensions, a server that has a message only stripped may at first leave it to another
+    /// that gives it whole (ruling 26). It cannot know whether that one is hostile in other ways.
     async fn is_left_to_another(&self, world: &World, record: &Record) -> Result<bool> {
         let &Self { host, asker, entry: Entry { pdu, holders, stripped_at, .. } } = self;
         if [host, asker].iter().all(|&it| world.servers[it].manner == Manner::Wade)
@@ -171,8 +176,7 @@ impl Withheld<'_> {
         {
             return Ok(false);
         }
-        let may_give =
-            |it: &&Host| !stripped_at.contains(it) && **it != asker && !world.is_rogue(**it);
+        let may_give = |it: &&Host| !stripped_at.contains(it) && **it != asker;
         for &other in holders.keys().filter(may_give) {
             if matches!(ask(world, other, asker, pdu).await?, Answer::Copy(it) if it.content == pdu.content)
             {

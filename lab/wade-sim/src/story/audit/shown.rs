@@ -1,12 +1,16 @@
 //! What a member finds in `/messages`: every honest message, and nothing that they must not see.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value;
 use wade_lab_check::{NamedState, Verdict, history::Id};
 
 use super::{
+    limits::{Limit, had_join_lost},
     record::{Entry, Fate, Record},
     saved::owed_to,
 };
@@ -117,6 +121,10 @@ impl Reader<'_> {
         for Entry { pdu, .. } in entries {
             if self.honest.contains(&pdu.id()) && self.may_see(self.record, pdu)? {
                 let event = shown.get(&pdu.id());
+                if event.is_none() && self.has_soft_failed_for_good(pdu)? {
+                    Limit::LostJoin.count(self.world);
+                    continue;
+                }
                 let event =
                     event.with_context(|| format!("saved: {me} is not shown {pdu}{when}"))?;
                 let is_whole = event["content"] == pdu.content || self.record.is_redacted(pdu)?;
@@ -125,6 +133,15 @@ impl Reader<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Whether `message` reached our disk after its sender's join had lost, and they have not been let in since.
+    fn has_soft_failed_for_good(&self, message: &Pdu) -> Result<bool> {
+        let (disk, room) = (self.world.home_of(self.person).disk(), &self.world.room);
+        let Some(came) = disk.first_had(room, message.id()) else { return Ok(false) };
+        let held = disk.events_at(room, came.saturating_sub(Duration::from_nanos(1)))?;
+        Ok(!disk.events(room)?.in_state().any(|pdu| pdu.is_join_of(&message.sender))
+            && had_join_lost(self.record, &held, message)?)
     }
 
     fn check_allowed(&self, timeline: &Timeline) -> Result<()> {

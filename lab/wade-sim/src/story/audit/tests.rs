@@ -11,9 +11,10 @@ use super::{
     audience::Audience::{Server, User},
     contents::FirstGiven,
     filled,
+    flags::has_set_aside_a_change,
     limits::{
-        Cause, Limit, is_closed_by_a_lost_parent, is_false, is_open, lacks_what_closes,
-        of_reading_early,
+        Cause, Limit, had_join_lost, has_hidden_a_removal, is_closed_by_a_lost_parent, is_false,
+        is_open, lacks_what_closes, may_precede_entry, of_reading_early,
     },
     members::{holds_the_removal, with_keyless},
     record::{Fate, Holding, Record, Surviving},
@@ -500,4 +501,70 @@ fn a_state_event_is_whole_everywhere_or_redacted_everywhere() {
     let content = json!({ "redacts": topic.event_id });
     room.add(FOUNDER, ("m.room.redaction", None), content, &[&topic], &[&founder]);
     assert_eq!(cases.map(|it| passes(&room, it)), [true, false, true]);
+}
+
+#[test]
+fn a_hidden_removal_is_a_limit_only_if_the_liar_may_read_the_message() {
+    let (mut room, join) = Room::found();
+    let (founder, rules) = (room.events[1].clone(), room.events[2].clone());
+    let eves = room.member("@eve:s2", "@eve:s2", "join", &[&join], &[&rules]);
+    let ban = room.member(FOUNDER, "@eve:s2", "ban", &[&eves], &[&founder, &eves]);
+    let message = room.message(&ban, &join);
+    let record = room.record();
+    let is_limit = |liar, eve: &Pdu| {
+        has_hidden_a_removal(&record, liar, &[eve.id()].into(), Server(2), &message).unwrap()
+    };
+
+    assert!(is_limit(0, &eves));
+    assert!(!is_limit(0, &ban) && !is_limit(2, &eves) && !is_limit(3, &eves));
+}
+
+#[test]
+fn a_message_behind_a_destroyed_parent_is_owed_to_a_server_whose_join_it_is_seen_to_follow() {
+    let (mut room, join) = Room::found();
+    let rules = room.events[2].clone();
+    let eves = room.member("@eve:s2", "@eve:s2", "join", &[&join], &[&rules]);
+    let lost = room.message(&eves, &join);
+    let message = room.add(BOB, (MESSAGE, None), json!({}), &[&lost, &join], &[&join]);
+    assert!(!may_precede_entry(&room.record(), 2, &message).unwrap());
+
+    room.destroyed.push(lost.id());
+
+    assert!(may_precede_entry(&room.record(), 2, &message).unwrap());
+    assert!(!may_precede_entry(&room.record(), 1, &message).unwrap());
+}
+
+#[test]
+fn a_message_may_stay_hidden_if_its_senders_join_had_lost_and_not_if_they_had_left() {
+    let (mut room, join) = Room::found();
+    let (before, rules) = (room.events[..3].to_vec(), room.events[2].clone());
+    let message = room.message(&join, &join);
+    let closing = room.join_rule("invite", &rules);
+    let leave = room.member(BOB, BOB, "leave", &[&message], &[&join]);
+    let record = room.record();
+    let had_lost = |more: &[&Pdu]| {
+        let mut held = holding(&before);
+        held.stored.extend(more.iter().copied().cloned());
+        had_join_lost(&record, &held, &message).unwrap()
+    };
+
+    assert!(had_lost(&[&join, &closing]));
+    assert!(!had_lost(&[&join]) && !had_lost(&[&join, &leave]));
+}
+
+#[test]
+fn a_flag_is_put_down_to_an_outsider_only_if_its_event_would_change_the_state() {
+    let (mut room, join) = Room::found();
+    let rules = room.events[2].clone();
+    let closing = room.join_rule("invite", &join);
+    let is_contested = |room: &Room| {
+        let record = room.record();
+        has_set_aside_a_change(&record, 0, &record.state_after([closing.id()]).unwrap()).unwrap()
+    };
+    room.member("@eve:s2", "@eve:s2", "join", &[&join], &[&rules]);
+    assert!(!is_contested(&room));
+
+    room.member("@eve:s2", "@eve:s2", "join", &[&rules], &[&rules]);
+
+    assert!(is_contested(&room));
 }

@@ -1,0 +1,95 @@
+//! Which servers still flag their state as interim, and whether they may (ruling 31).
+//!
+//! Among honest servers every flag ends by itself. The exceptions are read from the disks.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, bail};
+use wade_lab_check::{NamedState, Verdict, history::Id};
+
+use super::{
+    limits::{Limit, is_deceived},
+    members::{agree, with_keyless},
+    record::Record,
+};
+use crate::{
+    kernel::now,
+    network::Host,
+    server::Manner,
+    story::{people::Person, world::World},
+};
+
+/// The servers whose flag says that no rule can pick the true state. It fails if a flag has no reason,
+/// or if two servers that flag nothing differ.
+/// `keyless` are the events whose key some member cannot get.
+pub(super) async fn check(
+    world: &World,
+    record: &Record,
+    keyless: &BTreeSet<Id>,
+    claims: &[(&Person, &NamedState)],
+) -> Result<BTreeSet<Host>> {
+    let (mut flagged, mut first) = (BTreeSet::new(), None);
+    for &(person, state) in claims {
+        let (client, server) = (&person.client, world.home_of(person));
+        // Its state is compared later, since it counts an event from beside its join only once that is cited.
+        if server.manner == Manner::Passive {
+            continue;
+        } else if client.is_flagged(&world.path("state")).await? {
+            if has_set_aside_a_change(record, server.host, state)? {
+                Limit::Contested.count(world);
+                flagged.insert(server.host);
+            } else if is_deceived(world, server, now()) {
+                Limit::Disputed.count(world);
+                flagged.insert(server.host);
+            } else if has_dead_signer(world, record, state) {
+                Limit::SecondHandKey.count(world);
+            } else {
+                bail!("converge: {} still flags the state after an hour", server.name);
+            }
+            continue;
+        }
+        let (other, theirs) = *first.get_or_insert((client, state));
+        let ours = with_keyless(record, keyless, theirs, client.host, state);
+        agree(record, &ours, &with_keyless(record, keyless, state, other.host, theirs))
+            .with_context(|| {
+                format!("converge: {} and {} differ, unflagged", client.id, other.id)
+            })?;
+        world.count("unflagged states compared");
+    }
+    Ok(flagged)
+}
+
+/// Whether `host` has stored an event of a server that is out by its `state`, and all its events resolve to another.
+pub(super) fn has_set_aside_a_change(
+    record: &Record,
+    host: Host,
+    state: &NamedState,
+) -> Result<bool> {
+    let held = Vec::from_iter(
+        record
+            .entries()
+            .filter(|it| it.verdict == Verdict::Accepted && it.holders.contains_key(&host)),
+    );
+    let cited = record.ancestry(held.iter().flat_map(|it| it.pdu.prev_events.clone()));
+    let mut tips = held.iter().map(|it| &it.pdu).filter(|pdu| !cited.contains(&pdu.id()));
+    let is_out = |origin| !record.has_user(state, origin, &["join"]);
+    Ok(tips.any(|pdu| pdu.origin().is_some_and(is_out))
+        && record.state_of_events_on(host)? != *state)
+}
+
+/// Whether `state` or its auth chain has an event of a dead server that is more than a user's own membership.
+fn has_dead_signer(world: &World, record: &Record, state: &NamedState) -> bool {
+    let (mut unvisited, mut seen) = (Vec::from_iter(state.values().copied()), BTreeSet::new());
+    while let Some(id) = unvisited.pop() {
+        let Some(pdu) = record.get(id).filter(|_| seen.insert(id)).map(|it| &it.pdu) else {
+            continue;
+        };
+        if pdu.membership().is_none_or(|(user, _)| user != pdu.sender)
+            && pdu.origin().is_some_and(|origin| world.servers[origin].is_destroyed())
+        {
+            return true;
+        }
+        unvisited.extend(&pdu.auth_events);
+    }
+    false
+}
