@@ -26,9 +26,6 @@ use crate::{
     },
 };
 
-/// Each head that others are tested against together may cost a resolution.
-const MAX_RIVALS: usize = 8;
-
 /// Whose heads are tested.
 #[derive(Clone, Copy)]
 pub(crate) enum Pass {
@@ -117,7 +114,7 @@ impl Engine {
                 finding => return Ok(finding),
             }
             for state in doubters {
-                if rivals.len() < MAX_RIVALS && !rivals.contains(&state) {
+                if !rivals.contains(&state) {
                     rivals.push(state);
                 }
             }
@@ -153,7 +150,7 @@ impl Engine {
             let (without, mut doubters) =
                 (server.map_or(Some(&all), |server| lacking.get(&server)), Vec::new());
             for &state in without.into_iter().flatten().filter(|&&state| state != own) {
-                if doubters.len() < MAX_RIVALS && !self.lets_in(mode, state, &head)? {
+                if !self.lets_in(mode, state, &head)? {
                     doubters.push(state);
                 }
             }
