@@ -13,6 +13,8 @@ pub enum Interim {
     Unsteady,
     /// Some event counts that cites an old one, which may yet prove forged.
     UncheckedAuthEvent,
+    /// An event from outside the room would change it, and the servers on its side may count that.
+    Contested,
     /// A change of state is held up until an earlier state has been told or resolved.
     ChangeWaiting,
     /// Nobody serves an event that a witness lists.
@@ -28,6 +30,7 @@ impl Status {
             (Interim::Crowded, self.is_crowded()),
             (Interim::Unsteady, !self.is_steady),
             (Interim::UncheckedAuthEvent, self.checks_auth_events),
+            (Interim::Contested, self.is_contested),
             (Interim::ChangeWaiting, self.has_changes_waiting),
             (Interim::ForgoneEvent, !self.forgone.is_empty()),
             (Interim::StrippedEvent, self.awaits_content()),

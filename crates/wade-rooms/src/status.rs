@@ -124,6 +124,8 @@ pub struct Status {
     pub is_steady: bool,
     /// Some event counts that cites an old one, which may yet prove forged.
     pub(crate) checks_auth_events: bool,
+    /// A tip that is set aside would change the state.
+    pub(crate) is_contested: bool,
     /// A change of state since our join is held up until an earlier state has been told or resolved.
     pub(crate) has_changes_waiting: bool,
     pub state_epoch: StateEpoch,

@@ -1,6 +1,7 @@
 //! The room's heads: which events count as one, and the current state that they resolve to.
 
 pub(super) mod before_gap;
+mod contested;
 pub(super) mod current_state;
 pub(super) mod merge_queue;
 pub(super) mod non_members;

@@ -19,6 +19,7 @@ use wade_graph::{
 use wade_store::rooms::{AuthResult, LogIndex, Verdict};
 
 use super::{
+    contested::Contest,
     resolve::Merge,
     room_heads::{Heads, MAX_PARENTS, Predecessors},
 };
@@ -46,9 +47,14 @@ pub(crate) struct Outsiders {
     /// Those that have come to count since the log ended there. None does so twice without a new
     /// event, or two that put each other out would take turns for ever.
     readmitted: (LogIndex, BTreeSet<EventIndex>),
+    pub(super) contest: Contest,
 }
 
 impl Outsiders {
+    pub(crate) fn contest_the_state(&self) -> bool {
+        self.contest.is_open()
+    }
+
     pub(crate) fn start_over(&mut self) {
         *self = Self::default();
     }
@@ -193,8 +199,11 @@ impl Engine {
                 return Ok(true);
             }
             self.outsiders.reviewed = now;
-            self.offer_for_merging(&BTreeSet::from_iter(tips.into_iter().map(|(tip, _)| tip)))?;
+            let tips = BTreeSet::from_iter(tips.into_iter().map(|(tip, _)| tip));
+            self.offer_for_merging(&tips)?;
+            self.weigh_outside_tips(&tips)?;
         }
+        self.follow_contest()?;
         self.drop_harmful_uncounted_heads()?;
         Ok(false)
     }

@@ -12,6 +12,7 @@ use super::{
     model::{FOUNDER, Model, draft, member, reissued, topic},
     server::Server,
 };
+use crate::Interim;
 
 const VERSIONS: [RoomVersion; 2] = [RoomVersion::V11, RoomVersion::V12];
 
@@ -373,11 +374,33 @@ fn a_moderator_who_has_never_joined_cannot_get_past_a_closing_by_a_higher_one() 
     assert!(has_state_after(&server, &story.model, &story.tip()));
 }
 
+/// Each of the founder's messages has a state from when the room was closed before, which doubts Carol too.
+#[test]
+fn joins_that_vouch_for_each_other_lose_a_race_however_many_other_heads_doubt_them() {
+    for other_heads in [1, 12] {
+        let mut story = Story::new(RoomVersion::V11);
+        story.then([story.model.levels(FOUNDER, serde_json::json!({CAROL: 50}))]);
+        story.then([rule(FOUNDER, "invite")]);
+        for nth in 0..other_heads {
+            let parent = [story.then([topic(FOUNDER, &nth.to_string())])];
+            story.model.add_after(say(FOUNDER), &parent, &[]);
+        }
+        let open = story.then([rule(FOUNDER, "public"), join(CAROL)]);
+        story.fork(&[&open], [join(OUT), join(OUT), join(OUT)]);
+        story.then([rule(CAROL, "invite")]);
+        let mut server = adas(&story);
+
+        let start = story.model.number(&story.adas_join) + 1;
+        push(&mut server, &story.model, &story.model.order[start..]);
+
+        assert!(!server.view().is_in_room(server_name!("outside")).unwrap(), "{other_heads}");
+    }
+}
+
 /// Bob closes the room while Ada, who outranks him, joins through a resident that then dies, and bans
 /// him. Each server sees just what it would if the other were citing old parents on purpose.
 #[test]
-#[should_panic(expected = "known issue: servers that put each other out differ for good")]
-fn two_servers_that_put_each_other_out_in_a_partition_end_with_one_state() {
+fn two_servers_that_put_each_other_out_in_a_partition_end_with_one_state_or_flag_theirs() {
     let mut model = Model::new(RoomVersion::V11, 1);
     model.add(model.levels(FOUNDER, serde_json::json!({ADA: 75, BOB: 50})));
     let [bobs_join, adas_join] = [BOB, ADA].map(|user| model.add(join(user)));
@@ -396,10 +419,54 @@ fn two_servers_that_put_each_other_out_in_a_partition_end_with_one_state() {
         }
     }
 
-    let [bobs, adas] = servers.map(|it| it.whole(&model, it.engine.status().state.known()));
+    let [bobs, adas] =
+        servers.each_ref().map(|it| it.whole(&model, it.engine.status().state.known()));
     let sides = [&model[&closing].after, &model[&ban].after, &model.current()];
     assert!(sides.contains(&&bobs) && sides.contains(&&adas));
-    assert!(bobs == adas, "known issue: servers that put each other out differ for good");
+    for (server, state) in servers.iter_mut().zip([&bobs, &adas]) {
+        assert_eq!(is_contested(server), *state != model.current());
+        server.restart();
+        assert_eq!(is_contested(server), *state != model.current());
+    }
+    assert!(bobs == adas || servers.iter().any(is_contested));
+}
+
+fn is_contested(server: &Server) -> bool {
+    server.engine.status().why_interim().any(|why| why == Interim::Contested)
+}
+
+#[test]
+fn the_state_is_flagged_just_while_an_event_from_outside_would_change_it() {
+    for (name, tell) in ATTACKS {
+        let mut story = Story::new(RoomVersion::V11);
+        tell(&mut story);
+        let mut server = adas(&story);
+        push(&mut server, &story.model, &story.honest);
+        assert!(!is_contested(&server), "{name}");
+
+        push(&mut server, &story.model, &story.attack);
+
+        let (model, tip) = (&story.model, story.tip());
+        let changes_it = |head: &OwnedEventId| {
+            model.oracle.resolve_after(&[tip.clone(), head.clone()]) != model[&tip].after
+        };
+        assert_eq!(is_contested(&server), model.heads().iter().any(changes_it), "{name}");
+    }
+}
+
+#[test]
+fn the_flag_ends_once_a_member_has_cited_the_event_from_outside() {
+    let mut story = Story::new(RoomVersion::V11);
+    let old = story.close([]);
+    story.fork(&[&old], [join(OUT)]);
+    let mut server = adas(&story);
+    push(&mut server, &story.model, &[&story.honest[..], &story.attack].concat());
+    assert!(is_contested(&server));
+
+    let merge = [story.model.add(say(FOUNDER))];
+    push(&mut server, &story.model, &merge);
+
+    assert!(!is_contested(&server));
 }
 
 /// Bob's server gets the very events of that partition, so no rule may settle it by rank.
