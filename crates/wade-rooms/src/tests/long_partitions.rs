@@ -57,7 +57,7 @@ fn a_branch_that_came_before_its_senders_ban_is_set_aside_however_long_either_si
 }
 
 #[test]
-fn a_server_whose_join_lost_to_a_long_and_shallower_branch_is_owed_the_merge() {
+fn a_server_whose_join_lost_to_a_long_and_shallower_branch_is_owed_the_closing_and_nothing_later() {
     let (mut server, mut model) = scene();
     let (fork, start) = (model.heads(), model.order.len());
     let last = talk(&mut model, MALLORY, fork[0].clone(), 600);
@@ -65,7 +65,7 @@ fn a_server_whose_join_lost_to_a_long_and_shallower_branch_is_owed_the_merge() {
     take_in(&mut server, &model, start);
     let start = model.order.len();
     let closed = model.add_after(closing(), &fork, &[]);
-    talk(&mut model, FOUNDER, closed, 400);
+    talk(&mut model, FOUNDER, closed.clone(), 400);
     take_in(&mut server, &model, start);
     server.restart();
 
@@ -74,9 +74,10 @@ fn a_server_whose_join_lost_to_a_long_and_shallower_branch_is_owed_the_merge() {
     let (view, far) = (server.view(), server_name!("far"));
     assert!(view.status().removed.contains(far));
     assert_eq!(
-        view.removal(far).unwrap().unwrap().heads,
-        [view.find(&merge).unwrap().unwrap().index]
+        view.removal(far).unwrap().unwrap().heads[1..],
+        [view.find(&closed).unwrap().unwrap().index]
     );
+    assert!(view.find_copy_for(far, &merge).unwrap().is_none());
 }
 
 #[test]

@@ -254,6 +254,27 @@ fn a_change_on_a_shallow_branch_counts_though_nothing_shows_it_to_be_a_head() {
     }
 }
 
+/// The others show a removed server nothing later, so no merge comes. Nor will they give it their history.
+#[test]
+fn our_removal_on_a_shallow_branch_counts_without_a_merge_or_the_history() {
+    let closing = draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"}));
+    for removal in [member(FOUNDER, ADA, "ban"), closing] {
+        let mut model = room();
+        let fork = model.heads();
+        chatter(&mut model);
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        let removal = model.add_after(removal, &fork, &[]);
+        server.push(&model, &removal);
+        server.resync(&model);
+
+        merge_overlooked(&mut server, &mut model);
+
+        assert_eq!(server.engine.status().local_members, 0);
+        assert!(server.whole(&model, server.engine.status().state.known()) == model.current());
+    }
+}
+
 /// Resolved with the present, the old topic would win, since the sender of the new one has been kicked.
 #[test]
 fn a_replayed_ancestor_of_our_join_is_not_merged_though_nothing_shows_it_to_be_one() {

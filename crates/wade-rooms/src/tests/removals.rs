@@ -9,7 +9,7 @@ use super::{
     model::{FOUNDER, Model, draft, member, message, topic},
     server::Server,
 };
-use crate::Display;
+use crate::{Arrival, Display};
 
 /// Ada's server is in the room with full state, and so is Mallory's.
 fn scene() -> (Server, Model) {
@@ -31,15 +31,16 @@ fn is_given(server: &Server, id: &OwnedEventId) -> bool {
 }
 
 #[test]
-fn a_banned_server_is_owed_the_heads_once_all_leave_it_out_and_gets_nothing_later() {
+fn a_banned_server_is_owed_the_heads_at_its_ban_and_gets_nothing_later_not_even_redacted() {
     let (mut server, mut model) = scene();
     let (fork, start) = (model.heads(), model.order.len());
     let beside = model.add(message(FOUNDER, "Beside the ban"));
     let ban = model.add_after(member(FOUNDER, MALLORY, "ban"), &fork, &[]);
     let secret =
         model.add_after(message(FOUNDER, "Now that she is gone"), std::slice::from_ref(&ban), &[]);
-    follow(&mut server, &model, start);
-    assert_eq!(due(&server), None);
+    let in_one_turn = model.order[start..].iter().map(|id| model[id].event.clone()).collect();
+    server.engine.receive(in_one_turn, server_name!("hub"), Arrival::Pushed).unwrap();
+    server.run();
 
     server.restart();
     let merge = server.merge_any_fork(&mut model).unwrap();
@@ -47,10 +48,9 @@ fn a_banned_server_is_owed_the_heads_once_all_leave_it_out_and_gets_nothing_late
     follow(&mut server, &model, start);
     server.restart();
 
-    assert_eq!(due(&server), Some(vec![merge]));
+    assert_eq!(due(&server), Some(vec![beside.clone(), ban.clone()]));
     assert!(server.serves("rogue", &beside) && server.serves("rogue", &ban));
-    assert!(is_given(&server, &secret) && !server.serves("rogue", &secret));
-    assert!(!is_given(&server, &later));
+    assert!([secret, merge, later].iter().all(|id| !is_given(&server, id)));
     server.engine.mark_removal_shown(server_name!("rogue"));
     assert_eq!(due(&server), None);
 }
@@ -171,7 +171,7 @@ fn a_server_that_left_is_owed_the_heads_if_it_has_spoken_beside_its_leave_or_ask
         if has_spoken {
             model.add(message(MALLORY, "Still here"));
         }
-        model.add_after(member(MALLORY, MALLORY, "leave"), &fork, &[]);
+        let leave = model.add_after(member(MALLORY, MALLORY, "leave"), &fork, &[]);
         follow(&mut server, &model, start);
         server.merge_any_fork(&mut model);
         if !has_spoken {
@@ -179,22 +179,24 @@ fn a_server_that_left_is_owed_the_heads_if_it_has_spoken_beside_its_leave_or_ask
             server.run();
         }
 
-        assert_eq!(due(&server), Some(model.heads()));
+        assert_eq!(due(&server).unwrap().last(), Some(&leave));
     }
 }
 
 #[test]
-fn a_server_that_left_is_owed_the_heads_if_its_return_has_lost_to_a_change_of_the_join_rule() {
+fn a_server_that_left_is_owed_the_change_of_the_join_rule_to_which_its_return_has_lost() {
     let (mut server, mut model) = scene();
     let start = model.order.len();
     let leave = [model.add(member(MALLORY, MALLORY, "leave"))];
-    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    let closing =
+        model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
     model.add_after(member(MALLORY, MALLORY, "join"), &leave, &[]);
     follow(&mut server, &model, start);
 
     let merge = server.merge_any_fork(&mut model).unwrap();
 
-    assert_eq!(due(&server), Some(vec![merge]));
+    assert_eq!(due(&server), Some(vec![closing]));
+    assert!(!is_given(&server, &merge));
 }
 
 /// Her old leave is all that the state says of her server.
@@ -205,12 +207,13 @@ fn a_server_that_left_is_owed_the_heads_if_we_had_counted_its_return_before_that
     let leave = [model.add(member(MALLORY, MALLORY, "leave"))];
     model.add(member(MALLORY, MALLORY, "join"));
     let closing = draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"}));
-    model.add_after(closing, &leave, &[]);
-    model.add(message(FOUNDER, "Closed"));
+    let closing = model.add_after(closing, &leave, &[]);
+    let later = model.add(message(FOUNDER, "Closed"));
 
     follow(&mut server, &model, start);
 
-    assert_eq!(due(&server), Some(model.heads()));
+    assert_eq!(due(&server), Some(vec![closing]));
+    assert!(!is_given(&server, &later));
 }
 
 /// The resident that let it in had not heard of the ban, and we never counted it.
@@ -230,6 +233,8 @@ fn a_server_whose_join_lost_to_an_earlier_ban_is_shown_why() {
         let is_due = server.engine.status().removed.contains(server_name!("far"));
         let copy = server.view().find_copy_for(server_name!("far"), &ban).unwrap();
         assert!(is_due && copy.is_some(), "{rule}, {since} events later");
+        let secret = server.view().find_copy_for(server_name!("far"), &model.order[start + 2]);
+        assert!(secret.unwrap().is_none(), "{rule}, {since} events later");
     }
 }
 
@@ -279,37 +284,40 @@ fn in_a_closed_room_one_ban_earns_a_server_our_heads_only_once() {
     assert_eq!(due(&server), Some(vec![ban]));
 }
 
-/// It has the kick from its last participation, and counts it only once an event cites both.
 #[test]
-fn a_join_through_a_resident_that_has_not_heard_of_a_kick_earns_our_heads_again() {
+fn a_join_through_a_resident_that_has_not_heard_of_a_kick_earns_that_kick_again() {
     let (mut server, mut model) = scene();
     let start = model.order.len();
     let fork =
         [model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})))];
-    model.add(member(FOUNDER, MALLORY, "leave"));
+    let kick = model.add(member(FOUNDER, MALLORY, "leave"));
     follow(&mut server, &model, start);
+    server.engine.mark_removal_shown(server_name!("rogue"));
     model.add_after(member(MALLORY, MALLORY, "join"), &fork, &[]);
     follow(&mut server, &model, start);
 
     let merge = server.merge_any_fork(&mut model).unwrap();
 
-    assert_eq!(due(&server), Some(vec![merge]));
+    assert_eq!(due(&server), Some(vec![kick]));
+    assert!(!is_given(&server, &merge));
 }
 
 #[test]
-fn a_server_that_goes_on_beside_its_users_recent_knock_is_shown_the_heads_again() {
+fn a_server_that_goes_on_beside_its_users_recent_knock_is_shown_its_kick_again() {
     let (mut server, mut model) = scene();
     let start = model.order.len();
     let fork =
         [model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "knock"})))];
-    model.add(member(FOUNDER, MALLORY, "leave"));
+    let kick = model.add(member(FOUNDER, MALLORY, "leave"));
     model.add(member(MALLORY, MALLORY, "knock"));
 
     for text in ["Still here", "And again"] {
         model.add_after(message(MALLORY, text), &fork, &[]);
         follow(&mut server, &model, start);
         let merge = server.merge_any_fork(&mut model).unwrap();
-        assert_eq!(due(&server), Some(vec![merge]), "{text}");
+        assert_eq!(due(&server), Some(vec![kick.clone()]), "{text}");
+        assert!(!is_given(&server, &merge));
+        server.engine.mark_removal_shown(server_name!("rogue"));
     }
 }
 

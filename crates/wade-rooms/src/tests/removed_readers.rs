@@ -58,23 +58,23 @@ fn read_by_joining(
 }
 
 #[test]
-fn a_banned_server_that_joins_on_old_parents_is_given_later_state_only_redacted() {
+fn a_banned_server_that_joins_on_old_parents_is_given_no_later_state() {
     let (mut server, mut model, old) = closed_room();
     let ban = model.add(member(FOUNDER, MALLORY, "ban"));
     server.push(&model, &ban);
 
     let given = read_by_joining(&mut server, &mut model, MALLORY, &old);
 
-    assert!(given.contains("m.room.topic") && !given.contains("A secret"));
+    assert_eq!(given, "");
 }
 
 #[test]
-fn an_outsider_that_joins_on_old_parents_is_given_later_state_only_redacted() {
+fn an_outsider_that_joins_on_old_parents_is_given_no_later_state() {
     let (mut server, mut model, old) = closed_room();
 
     let given = read_by_joining(&mut server, &mut model, "@eve:outside", &old);
 
-    assert!(given.contains("m.room.topic") && !given.contains("A secret"));
+    assert_eq!(given, "");
 }
 
 /// It would keep the redacted copies, also after an invite.
@@ -105,7 +105,7 @@ fn change_in_a_gap(server: &mut Server, model: &mut Model, change: Draft) -> Own
 }
 
 #[test]
-fn a_change_in_a_gap_is_given_in_full_only_if_it_is_from_before_the_closing() {
+fn a_change_in_a_gap_is_given_in_full_if_it_is_from_before_the_closing_and_otherwise_not_at_all() {
     for (user, reader) in [("@eve:outside", "outside"), (MALLORY, "rogue")] {
         let mut model = room();
         let mut server = ada_joins(&mut model);
@@ -125,10 +125,10 @@ fn a_change_in_a_gap_is_given_in_full_only_if_it_is_from_before_the_closing() {
         server.merge_any_fork(&mut model);
 
         let (name, view) = (reader.try_into().unwrap(), server.view());
-        let given = state_for(&server, name, &last);
-        assert!(given.contains("Welcome") && !given.contains("A secret"));
-        assert!(server.serves(reader, &welcome) && !server.serves(reader, &secret));
-        assert!(view.find_copy_for(name, &secret).unwrap().is_some(), "it is given redacted");
+        assert!(state_for(&server, name, &old[0]).contains("Welcome"));
+        assert_eq!(state_for(&server, name, &last), "");
+        assert!(server.serves(reader, &welcome));
+        assert!(view.find_copy_for(name, &secret).unwrap().is_none());
     }
 }
 
@@ -176,6 +176,22 @@ fn a_banned_server_is_given_nothing_that_follows_its_ban() {
 
     assert!(!is_given(&server, "rogue", &later) && server.serves("rogue", &ban[0]));
     assert!(server.view().status().removed.contains(server_name!("rogue")));
+}
+
+/// A rename that claims to be deeper than the ban would have her server count the ban only once it is merged.
+#[test]
+fn a_banned_server_does_not_learn_who_spoke_by_being_deeper_than_its_ban() {
+    let (mut server, mut model, _) = closed_room();
+    let (fork, start) = (model.heads(), model.order.len());
+    model.add_at_depth(member(MALLORY, MALLORY, "join"), 1000);
+    let ban = [model.add_after(member(FOUNDER, MALLORY, "ban"), &fork, &[])];
+    let later = model.add_after(message(FOUNDER, "She has gone"), &ban, &[]);
+    let merge = model.add(message(FOUNDER, "Both"));
+
+    model.order[start..].iter().for_each(|id| server.push(&model, id));
+
+    assert!(server.serves("rogue", &ban[0]));
+    assert!(!is_given(&server, "rogue", &later) && !is_given(&server, "rogue", &merge));
 }
 
 /// Where a peer's word is of no use, our present state stands in for the one before an event.

@@ -58,6 +58,9 @@ pub(crate) struct Heads {
     /// Also tips from outside the room that can be merged away without changing the state.
     #[serde(skip)]
     uncounted: BTreeSet<EventIndex>,
+    /// Those of them that we have [found ourselves](crate::View::overlooked_heads), on nobody's word.
+    #[serde(skip)]
+    overlooked: BTreeSet<EventIndex>,
     /// The depth of our join while the states are partial, and otherwise zero.
     partial_since: u64,
     /// The heads' states when it was last found that no head [has lost a race](super::removed_senders).
@@ -333,6 +336,15 @@ impl Heads {
 
     pub(crate) fn is_uncounted(&self, event: EventIndex) -> bool {
         self.uncounted.contains(&event)
+    }
+
+    pub(crate) fn mark_overlooked(&mut self, event: EventIndex) {
+        self.overlooked.insert(event);
+        self.overlooked.retain(|it| self.uncounted.contains(it));
+    }
+
+    pub(crate) fn is_overlooked(&self, event: EventIndex) -> bool {
+        self.overlooked.contains(&event)
     }
 
     pub(crate) fn retain_uncounted(&mut self, keep: impl Fn(EventIndex) -> bool) {

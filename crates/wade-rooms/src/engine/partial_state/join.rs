@@ -163,7 +163,6 @@ impl Engine {
             return Err(Error::PartialState);
         }
 
-        self.conclude_removals()?;
         self.record_last_sent()?;
         let (told, state) = (state, self.carry_exits_into(&join, state)?);
         self.record_end();

@@ -79,9 +79,12 @@ impl Engine {
         Ok(())
     }
 
+    /// One that we found ourselves has passed a longer walk, or brings a change that our past cannot have had.
+    /// That is how we count our own removal, for which nobody shows us a merge.
     fn are_uncounted_seen_to_be_heads(&mut self) -> Result<bool> {
         for head in self.branches_to_merge()? {
-            if self.descent_from_uncounted(head)? != Descent::No {
+            if !self.heads.is_overlooked(head) && self.descent_from_uncounted(head)? != Descent::No
+            {
                 return Ok(false);
             }
         }
@@ -144,7 +147,11 @@ impl Engine {
         for change in self.members_changes_behind(head)? {
             self.add_branch(change, witness)?;
         }
-        self.add_branch(head, witness)
+        self.add_branch(head, witness)?;
+        if witness == self.identity.server_name {
+            self.heads.mark_overlooked(head);
+        }
+        Ok(())
     }
 
     /// A `head` from outside the room is not merged, but what members did before it must count. Its

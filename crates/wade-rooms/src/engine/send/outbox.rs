@@ -113,9 +113,9 @@ impl Engine {
                 self.record_entry(server);
             } else if !is_in && !new.is_partial() && self.outbox.destinations.contains(server) {
                 self.strike_off(server);
-                self.removals.begin(server, self.log.end());
+                self.begin_removal(server);
                 if self.drop_a_member_unasked(of_server)? {
-                    self.removals.mark_unaware(server);
+                    self.removals.make_due(server.to_owned());
                 }
             }
         }
@@ -232,10 +232,12 @@ impl Engine {
     pub(crate) fn complete_destinations(&mut self, at_join: State) -> Result<()> {
         let (now, then) = (self.servers_in(self.current.state())?, self.servers_in(at_join)?);
         let is_shared = self.history_is_shared()?;
-        for gone in self.outbox.destinations.servers().filter(|server| !now.contains(*server)) {
+        for gone in
+            self.outbox.destinations.clone().servers().filter(|server| !now.contains(*server))
+        {
             // The resident may have listed a server that was never here.
             if self.state().known_on(&self.buffer, gone)?.entries > 0 {
-                self.removals.begin(gone, self.log.end());
+                self.begin_removal(gone);
             }
         }
         let was_here = |server: &ServerName| is_shared || then.contains(server);
