@@ -9,16 +9,16 @@ For wade-resync, wade-delivery and wade-federation it has the constants that cut
 | the tips that may be overlooked heads, the changes of name in a stay, the members that show how long a server has been here, and the walks of an excerpt | there is [no bound now](bugs/small-bounds-hid-branches-and-messages.md) | yes |
 | the power levels since a mute, and the member events since an exit | there is [no bound now](bugs/a-mute-that-lost-long-ago-hid-a-message.md) | yes |
 | `hidden_rows`, 2,048 | rows move to other records | yes |
-| `MAX_WAIT_IN_ROWS`, for a server that we counted in | it waits for the merge | yes |
+| the wait for heads that leave a removed server out | there is [no wait now](who-is-in-the-room.md#nothing-later) | yes |
 | `LONGEST_FORK`, for a page | states are asked for, unless the giver would have withheld | yes |
 | `CROWD` | the state is flagged | yes |
 | repair's `MAX_PAGES` | the next visit goes on | yes |
 | `MAX_EVENTS` of a large answer | an error | yes |
-| `MAX_WAIT_IN_ROWS`, for a server that we never counted into a closed room | it is [shown the event that first kept it out](bugs/a-join-that-lost-long-ago-was-not-told-of.md) | if we saw that event come |
+| a server that we never counted into a closed room | it is [shown the event that first kept it out](bugs/a-join-that-lost-long-ago-was-not-told-of.md) | if we saw that event come |
 | `LONGEST_FORK`, for a live message without a state | it is taken to follow the setting | no |
 | `MOST_READ` of a walk, 1,024 or 4,096 | "unknown", which most callers take for yes or no | no |
-| `MAX_RIVALS`, 8 | further states are not tested together | no |
-| `REACH` of `senders_who_were_out`, 32 knocks and leaves in a row | messages stay hidden | no |
+| the states against which heads are tested together | there is no bound now but `CROWD`. Each head could already cost a resolution, so this at most doubles their number. | yes |
+| the knocks and leaves in a row, and the joins of a stay, in `senders_who_were_out` | there is no bound now | yes |
 | `ALWAYS_TRIED`, 32 auth events | the rest [are tried too](bugs/many-member-events-hid-a-message.md), unless they have failed against the same state | yes |
 | `MOST_BRIDGES` and `MOST_UNDONE`, 8 | the rest are not looked at | no |
 | the told states in which a winner is sought | there is [no bound now](bugs/three-bounds-kept-a-told-state-wrong.md) | yes |

@@ -106,6 +106,7 @@ a test. The commit is the one that records the fix. Where no test is named, it i
 | simulator, with forgeries | A notice of withdrawal was lost if the room was an invite at that moment. | `a_notice_that_falls_while_the_room_is_an_invite_comes_with_the_join` | |
 | simulator, with liars and forgeries | So was one that fell between a client's last sync and its user's leave, if the next sync found an invite. | `a_notice_that_fell_between_the_last_sync_and_the_leave_comes_with_the_next_join` | |
 | simulator, seed 10,142,339 | A server whose join had lost to its user's earlier knock was shown the heads once, too early to count them, and never again. | `a_server_that_goes_on_beside_its_users_recent_knock_is_shown_the_heads_again` | |
+| simulator, seed 96,000,881 | Under partial state [a fork in the levels brought back a banned member](bugs/a-fork-brought-back-a-banned-member.md). | `a_fork_of_two_moderators_does_not_bring_back_a_member_whose_ban_is_omitted` | |
 | simulator, seed 10,161,616 | A banned user's message that was shown early under partial state stayed shown if the state before it never came. | `what_a_banned_user_got_shown_under_partial_state_is_withdrawn_though_its_parent_is_lost` | |
 | simulator, with a liar | A deceived resident kept its doubtful power levels out of our join, and our first message cited them. | `a_message_does_not_rest_on_newer_levels_than_the_resident_put_into_our_join` | |
 | running new tests against an older build | The tests of ruling 13 had never been compiled, since no `mod` named their file. | `every_source_file_is_a_module` | |

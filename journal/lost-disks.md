@@ -269,3 +269,10 @@ If that head is still there, its branch is searched and our last event is recove
 Most of these runs shared a busy machine. A shorter pause alone only made the search more frequent. Each lagging peer's branch leads back to an old event of ours, which is nearly always an ancestor of our join.
 To show that took ten pages of twenty for each such peer, which probably outlasted the 0.6 s that we allowed. Now only the resident's own branch is traced. For any other it is enough that the resident has the event, as it already was for the rest of a branch.
 The margin was still thin: the slowest of the last five runs left about 0.1 s. All peers now [share one walk from our join](bugs/each-lagging-peer-had-our-join-traced-again.md), and it is thin still.
+
+## When every peer says that it is not in the room
+
+In seed 96000791 a restored server's only peer had an empty disk. Its denial was taken for no answer, so we signed nothing, and refused its join until we had caught up. Neither could move.
+
+A prototype took any denial by all peers for having caught up, at the second attempt. We narrowed that in two ways. A plain peer's 403 means that it refuses our member, and so holds a removal which we lack:
+only its 404 counts, or a Wade server's 403, since that names its heads even to a server that it has seen removed. And such a room is just one with no other server that we know of, so it gives callers the same six minutes.

@@ -63,6 +63,15 @@ clean until those were fixed by rule. A seed does not find its bug on the next b
 Sweeps of 1,500 seeds then made us think that we were nearly done. Those of 10,000, under the stricter checks, failed about one seed in 250,
 and no class had more than a third of those. Some were faults of the checks, which are [disputed](the-checker.md) and never changed by whoever changes the server.
 
+## A generator for each server, link and purpose
+
+One generator chose threads, preemptions, hiccups and random bytes for all, so one more lock anywhere changed every later key and delay. Each server now has one for each purpose, and so has each link.
+The next thread is chosen in two steps, first the server and then its thread, and a step with one outcome draws nothing. Time stands still while anybody runs, and a packet takes a millisecond or more, so mostly only one server can run.
+
+We did not build a priority for each thread, drawn when it wakes: a thread that draws badly would wait behind one that yields in a loop, for a time with no finite mean.
+
+It limits the spread of a change and cannot end it. The clock is shared, each look at it costs a microsecond, and an event's ID depends on its time. We have not measured how many seeds keep their story across a change.
+
 ## Whether it still stands
 
 Yes. [docs/simulator.md](../docs/simulator.md) says how to use it.

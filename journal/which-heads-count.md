@@ -52,7 +52,7 @@ no other. That made 7 of 6,000 honest histories in the model end in disagreement
 ## Whether it still stands
 
 Yes, with one defect. If two servers put each other out during a partition, and no third that is in both states counts both sides, each sets the other's events aside for good.
-`two_servers_that_put_each_other_out_in_a_partition_end_with_one_state` shows it, and is expected to fail.
+`two_servers_that_put_each_other_out_in_a_partition_end_with_one_state_or_flag_theirs` shows it. We now [flag that state](#the-flag).
 
 We tried letting the lower user give way: a server was not outside if it had a moderator who had neither left nor been removed, and was not below whoever set the join rule. The two servers then agreed.
 But anybody whom the levels merely name could enter a closed room by old parents, and an upgrade copies the levels with every name in them. A banned user could reset the state too, if their server had such a name.
@@ -76,3 +76,16 @@ has the same input in the first two worlds, with every answer that it might ask 
 
 If an outsider cannot change the state, then in the second world Bob stays joined, and in the third he stays banned. The second is among the attacks in the tests. So in the first he is joined on his server and banned on hers. That holds for any
 rule and any extension of the protocol, and it does not help if one of them leaves, since a liar could then make an honest user leave. Only a third server can break the tie, and it does when it builds on one side.
+
+## The flag
+
+No rule can pick the true side, but a server can know that there may be another: it holds a tip from outside that would change its state. It says so by the interim flag.
+
+| | |
+|---|---|
+| Flag while any tip is set aside (not built) | Each ban that crosses a message would flag the room until its next merge. |
+| Flag those tips that were not found harmless for a merge (not built) | That test gives up on a costly resolution, so in a large room a harmless old tip would flag the state for good. |
+| Resolve every tip with the heads at each change of state, whatever it costs (not built) | An outsider could keep a core busy for good with one event. |
+| **Resolve at each change where that is cheap, and once in the background where it is not** | A costly tip keeps its first verdict until a restart. If its side goes on, that brings a new tip. |
+
+The price is that an outsider can keep a closed room flagged, by the attack that the rule withstands. The flag asks nothing of clients, and the attack and the partition are the same events.

@@ -73,6 +73,28 @@ The events between keep the states that they had, so their messages are still wi
 They were shown the message that merged the two branches, and whatever came in the same turn (seeds 3100159 and 3100276 of `--twists invented-parents,join-rules,quarrel`).
 A walk could tell before from after, for each event of each page. Instead such a user reads only where a state has them in, and loses the history from before a join that the room does not count.
 
+## Nothing later
+
+The wait for heads that all leave a server out was itself a leak. For up to 256 events it was given what led to them, redacted, and a redacted event says who spoke and when, and whom it invites.
+A banned server could bring that wait about at will, by a rename that claims to be deeper than its ban. Such a head was also pushed blank to a server that had meanwhile joined again.
+
+The wait had one purpose. A server does not count an event that is shallower than its join until something cites it, so we waited for a merge to show it.
+
+| | |
+|---|---|
+| Wait only where the removal is shallower than the server's joins (built before, for closed rooms) | The server chooses its own depths. |
+| Sign a merge of just the removal and its join (not built) | Every member would sign one, and each is a fork from old parents that the whole room must resolve. |
+| **Freeze what it may have at the event that puts it out, and let it resolve that itself** | It deletes the wait, its record on disk and about 200 lines. A removal that is shallower than the join counts later, since the server must first look into its tips. |
+
+The removed server already found such a branch, since it [brings a change that its own past cannot have had](merging-forks.md). But it could not sign the merge, being out by it, and without a merge
+it counted a branch only where a bounded walk through its own history showed that to be a head. A newcomer lacks that history, and nobody gives history to a server that is out. It now counts what it has found itself.
+A branch that a witness merely names still needs the walk, since an ancestor of our join can put us out when it is resolved with the present.
+
+A server that we never counted in is shown the event that first kept it out, whether that came a moment or a year ago. In a public room that is its ban.
+
+What is left: a server that joins a closed room again, through a resident that lacks its kick, holds that kick from its earlier stay and does not count it. And if the first event that put it out loses,
+and a later one keeps it out, it is shown only the first. In both cases its user stays joined at home until the server gives up a join that nobody confirms.
+
 ## Whether it still stands
 
-Yes. If every other server is plain, nobody shows us a ban that is shallower than our join, until an event cites it.
+Yes, but for the wait of 256 events, which [is gone](#nothing-later). If every other server is plain, nobody shows us a ban that is shallower than our join, until an event cites it.

@@ -15,5 +15,5 @@ And the authorization rules allow the creator's first join in every state, which
 **What the fix broke.** At first it got the whole state redacted, so one whose join crossed a closing or a ban was given no member's name. Now a change of state is given in full if the room was public before it
 (`a_join_that_crossed_the_closing_earns_the_state_of_the_public_room_in_full`). Single events are still redacted for it.
 
-**What is left.** Redacted member events still name their users. Within 256 events of a room's closing, any server can earn those by a join on old parents. It looks just like one whose join crossed the closing,
+**What was left,** until a removed server was shown [nothing later](../who-is-in-the-room.md#nothing-later). Redacted member events still name their users. Within 256 events of a room's closing, any server can earn those by a join on old parents. It looks just like one whose join crossed the closing,
 and which [must be shown why it is out](../who-is-in-the-room.md) (`an_outsider_does_not_learn_who_has_been_invited_since_the_closing`).

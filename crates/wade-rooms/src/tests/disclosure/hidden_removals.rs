@@ -15,10 +15,9 @@ use crate::{
     },
 };
 
-/// The resident lives, so the room can be joined though we refuse.
+/// A dead witness and a slow one look the same, and a room must stay open without the first (limit 8).
 #[test]
-#[should_panic(expected = "known issue: without a witness a hidden ban keeps nobody out")]
-fn a_user_whose_ban_the_resident_hid_is_not_let_in_though_no_witness_answers() {
+fn a_user_whose_ban_the_resident_hid_is_let_in_if_nobody_else_answers() {
     const EVE: &str = "@eve:far";
     let mut model = room();
     let ban = model.add(member(FOUNDER, EVE, "ban"));
@@ -32,13 +31,12 @@ fn a_user_whose_ban_the_resident_hid_is_not_let_in_though_no_witness_answers() {
 
     let join = server.engine.build(&member(EVE, EVE, "join"), MilliSecondsSinceUnixEpoch::now());
 
-    assert!(join.is_err(), "known issue: without a witness a hidden ban keeps nobody out");
+    assert!(join.is_ok());
 }
 
-/// The room is not open, and the witnesses have yet to be heard.
+/// The room is not open, and the witnesses have yet to be heard. The liar gets the message too (P4).
 #[test]
-#[should_panic(expected = "known issue: a newcomer sends to every server that is listed")]
-fn a_server_whose_leave_the_resident_hid_is_not_given_our_own_users_messages() {
+fn a_server_whose_leave_the_resident_hid_is_given_our_own_users_messages_like_a_member() {
     let mut model = room();
     model.add(visibility("joined"));
     let stale = model.current();
@@ -52,9 +50,7 @@ fn a_server_whose_leave_the_resident_hid_is_not_given_our_own_users_messages() {
     let said = ada_says(&mut model, &mut server);
 
     assert!(server.serves("hub", &said));
-    let is_withheld = !is_given(&server, "rogue", &said);
-    assert!(is_withheld, "known issue: a newcomer sends to every server that is listed");
-    assert_eq!(is_sent(&server, "rogue", &said), [false; 2]);
+    assert!(server.serves("rogue", &said));
 }
 
 #[test]
@@ -123,9 +119,9 @@ fn in_a_public_room_a_banned_users_join_counts_until_our_state_is_full() {
     );
 }
 
+/// Partial state omits the leave, so the server looks like any other that is listed (P4).
 #[test]
-#[should_panic(expected = "known issue: a newcomer's topic goes to all who are listed")]
-fn a_closed_rooms_new_topic_is_not_given_to_a_server_on_the_residents_word_alone() {
+fn a_closed_rooms_new_topic_is_given_to_each_server_that_the_resident_lists_and_to_no_other() {
     let mut model = room();
     model.add(model.levels(FOUNDER, json!({ADA: 50})));
     model.add(visibility("joined"));
@@ -134,13 +130,12 @@ fn a_closed_rooms_new_topic_is_not_given_to_a_server_on_the_residents_word_alone
 
     let secret = server.send(&mut model, topic(ADA, "A secret")).unwrap();
 
-    let is_served = server.serves("rogue", &secret);
-    assert!(!is_served, "known issue: a newcomer's topic goes to all who are listed");
+    assert!(server.serves("rogue", &secret) && !is_given(&server, "unlisted", &secret));
 }
 
+/// The liar is sent them too (P4).
 #[test]
-#[should_panic(expected = "known issue: an open room gives on its resident's word")]
-fn a_server_whose_ban_the_resident_hid_is_not_sent_our_own_users_messages_in_an_open_room() {
+fn a_server_whose_ban_the_resident_hid_is_sent_our_own_users_messages_in_an_open_room() {
     let mut model = room();
     let stale = model.current();
     model.add(member(FOUNDER, MALLORY, "ban"));
@@ -152,8 +147,7 @@ fn a_server_whose_ban_the_resident_hid_is_not_sent_our_own_users_messages_in_an_
 
     let said = ada_says(&mut model, &mut server);
 
-    let sent = is_sent(&server, "rogue", &said);
-    assert_eq!(sent, [false; 2], "known issue: an open room gives on its resident's word");
+    assert_eq!(is_sent(&server, "rogue", &said), [true; 2]);
 }
 
 /// The resident hides the join of Carol, a moderator. She then bans Bob, and `speaker` says something.
