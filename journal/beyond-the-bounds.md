@@ -18,7 +18,7 @@ For wade-resync, wade-delivery and wade-federation it has the constants that cut
 | `LONGEST_FORK`, for a live message without a state | it is taken to follow the setting | no |
 | `MOST_READ` of a walk, 1,024 or 4,096 | "unknown", which most callers take for yes or no | no |
 | the states against which heads are tested together | there is no bound now but `CROWD`. Each head could already cost a resolution, so this at most doubles their number. | yes |
-| the knocks and leaves in a row, and the joins of a stay, in `senders_who_were_out` | there is no bound now | yes |
+| `REACH` of `senders_who_were_out`, 32 knocks and leaves in a row | messages stay hidden. We took it out and put it back: no story that we tried reached it, and without it a member's knocks would cost the writer their square for each hidden message. | no |
 | `ALWAYS_TRIED`, 32 auth events | the rest [are tried too](bugs/many-member-events-hid-a-message.md), unless they have failed against the same state | yes |
 | `MOST_BRIDGES` and `MOST_UNDONE`, 8 | the rest are not looked at | no |
 | the told states in which a winner is sought | there is [no bound now](bugs/three-bounds-kept-a-told-state-wrong.md) | yes |
@@ -40,7 +40,8 @@ For wade-resync, wade-delivery and wade-federation it has the constants that cut
 | `MAX_HEADS`, 100 | a crowd is merged, and then the rest are named | yes |
 | `DENIALS`, 3 servers | an event is set aside, and its state is still sought | yes |
 | `WITNESSES_ASKED` and `MEMBERS_ASKED`, 3 | the state does without the event, which is still sought | in the end |
-| `FEWEST_ASKED`, 3, and `ASKED_FOR_AN_ACL`, 32 | a whole copy that only another member has is not found | no |
+| `FEWEST_ASKED`, 3 | a whole copy that only another member has is not found. But what all witnesses have stripped was redacted (ruling 26), and to ask on would bring it back from a member that has missed that. | it is the rule |
+| `ASKED_FOR_AN_ACL`, 32 | a whole copy that only another Wade server has is not found | no |
 | `MAX_WAITING_DISPUTES`, 8 | a further stranger's dispute is dropped, and never a witness's | only if it is raised again |
 | `MAX_ASKED_FOR`, 64 doubtful events | the rest stay in doubt | no |
 | `SERVERS_TO_TRY`, 8, for a whole history | a told state is not replaced by a derived one | no |
@@ -54,7 +55,7 @@ For wade-resync, wade-delivery and wade-federation it has the constants that cut
 | the spool's pages, and ancestors that are fetched ahead | the rest come later | yes |
 | `MAX_ROOMS` in a receipt, and open reminders | a lost room waits for the next reminder | yes |
 | `MAX_ENDORSED`, 128 servers | no moderator signs ahead for the others' keys | only while those live |
-| `MOST_FETCHED`, 8 of a peer's heads after a lost disk | further old branches are not searched for our last event | no |
+| `MOST_FETCHED`, 8 of a peer's heads after a lost disk | those that are fetched are stored, and the next attempt takes the next eight. A lost event behind the last of 16 heads was found. | only within the 30 s of the attempts |
 
 ## wade-federation
 

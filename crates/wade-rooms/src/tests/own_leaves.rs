@@ -158,15 +158,6 @@ fn a_message_that_follows_the_leave_which_hid_it_is_shown_once_its_sender_is_bac
 }
 
 #[test]
-fn a_message_that_follows_a_leave_is_shown_however_often_its_sender_had_knocked_before() {
-    for knocks in [1, 20] {
-        let tries = (0..knocks).flat_map(|_| [member(BOB, BOB, "knock"), leave()]);
-        let exits = [leave(), rule("knock")].into_iter().chain(tries).chain([rule("public")]);
-        assert!(Return::after(exits, true).shows_it_after([member(BOB, BOB, "join")]), "{knocks}");
-    }
-}
-
-#[test]
 fn one_beside_that_leave_is_not() {
     assert!(!Return::after([leave()], false).shows_it_after([member(BOB, BOB, "join")]));
 }

@@ -13,7 +13,7 @@ use std::{
 };
 
 use ruma::events::StateEventType;
-use wade_graph::{AuthEvents, Entry, Event, EventIndex, Graph, Membership, Slot, State};
+use wade_graph::{AuthEvents, Entry, Event, Graph, Membership, Slot, State};
 use wade_store::rooms::LogIndex;
 
 use super::{
@@ -24,6 +24,9 @@ use crate::{
     Result,
     engine::{Engine, display::Finding},
 };
+
+/// How many of a user's knocks and leaves, or of the joins of one stay, are tested.
+const REACH: usize = 32;
 
 impl Engine {
     /// The `event` in `row` has soft-failed against `state`.
@@ -73,8 +76,7 @@ impl Engine {
             Some(leave) => self.rows_that_follow(&*self.buffer.event(leave.index)?, last)?,
             None => BTreeSet::new(),
         };
-        let (mut shown, mut followed, mut refused) =
-            (BTreeSet::new(), BTreeMap::new(), HashSet::new());
+        let (mut shown, mut followed) = (BTreeSet::new(), BTreeMap::new());
         for index in rows {
             let Some((message, state)) = self.hidden_while_out(index)? else { continue };
             let cited = AuthEvents::load(&self.buffer, &message.auth)?;
@@ -102,7 +104,7 @@ impl Engine {
                     || !may_be_behind && self.have_levels_lost(state)?)
                 && self.would_pass_if_joined(&message, current)?
                 // Whoever is kept out can make up any line (ruling 25: what was hidden stays so).
-                && (self.is_open_to(sender, &cited, &mut refused)? || self.precedes_senders_exit(&message, state)?)
+                && (self.is_open_to(sender, &cited)? || self.precedes_senders_exit(&message, state)?)
             {
                 self.reconcile(&message, Finding::CurrentState { is_allowed: true })?;
                 shown.insert(index);
@@ -128,46 +130,36 @@ impl Engine {
     }
 
     /// Whether `user` is joined or invited, or could join unasked. In a restricted room that takes a
-    /// member's signature, which the `cited` stay may have. The `refused` joins are known to fail.
-    fn is_open_to(
-        &mut self,
-        user: Slot,
-        cited: &Line,
-        refused: &mut HashSet<EventIndex>,
-    ) -> Result<bool> {
+    /// member's signature, which the `cited` stay may have.
+    fn is_open_to(&mut self, user: Slot, cited: &Line) -> Result<bool> {
         let state = self.current.state();
         let membership = state.get(&self.buffer, user)?.and_then(|it| it.membership);
-        if matches!(membership, Some(Membership::Join | Membership::Invite)) {
-            return Ok(true);
+        let mut is_open = matches!(membership, Some(Membership::Join | Membership::Invite));
+        let stay = cited.0.iter().take_while(|it| it.membership == Some(Membership::Join));
+        for join in stay.clone().take(REACH).chain(stay.skip(REACH).last()) {
+            is_open =
+                is_open || !self.soft_fails_against(&*self.buffer.event(join.index)?, state)?;
         }
-        for join in cited.0.iter().take_while(|it| it.membership == Some(Membership::Join)) {
-            if !refused.contains(&join.index)
-                && !self.soft_fails_against(&*self.buffer.event(join.index)?, state)?
-            {
-                return Ok(true);
-            }
-            refused.insert(join.index);
-        }
-        Ok(false)
+        Ok(is_open)
     }
 
     /// Whether `user` was out by a removal in `state`. Their own knock or leave cites what they like, so
     /// we go by what was in force when it came.
     fn had_been_removed(&mut self, user: Slot, mut state: State) -> Result<bool> {
-        let mut seen = HashSet::new();
-        while seen.insert(state) {
+        for _ in 0..REACH {
             let Some(member) = state.event(&self.buffer, user)? else { return Ok(false) };
             if is_removal(&member) {
                 return Ok(true);
             }
             let is_out = matches!(member.membership(), Some(Membership::Knock | Membership::Leave));
             let earlier = self.row_of(member.index)?.and_then(|row| row.state.full());
-            match earlier.map(|it| it.state()).filter(|_| is_out) {
+            match earlier.map(|it| it.state()).filter(|&it| is_out && it != state) {
                 Some(earlier) => state = earlier,
                 None => return Ok(false),
             }
         }
-        Ok(false)
+        // Nobody honest knocks so often.
+        Ok(true)
     }
 
     /// Whether `state` has the own leave of `user`, and no removal lies behind that.
