@@ -69,7 +69,7 @@ a test. The commit is the one that records the fix. Where no test is named, it i
 | simulator, with forgeries | An honest message cited power levels that its own sender had set under partial state, and was rejected with them. | `our_own_moderator_sets_no_power_levels_until_the_witnesses_are_heard` | |
 | simulator, 4 of 13,000 seeds | A join's template cited an older membership in place of one with an unconfirmed auth event, so a server that had lost its disk did not believe the reminder. | `a_template_cites_the_membership_that_we_count_though_it_rests_on_an_unconfirmed_event` | |
 | simulator, 3 of 13,000 seeds | A rejected event that nothing cited never reached a plain server that joined later. | `a_rejected_tip_reaches_a_server_that_joins_a_small_room_later` | |
-| simulator, 2 of 13,000 seeds | A server that had left by itself was never shown that its return had lost to a join rule. | `a_server_that_left_is_owed_the_heads_if_its_return_has_lost_to_a_change_of_the_join_rule` | |
+| simulator, 2 of 13,000 seeds | A server that had left by itself was never shown that its return had lost to a join rule. | `a_server_that_left_is_owed_the_change_of_the_join_rule_to_which_its_return_has_lost` | |
 | reading, as an attacker | A witness from outside could list any server into a private room during partial state. | `a_witness_from_outside_cannot_list_anybody_into_a_private_room` | |
 | the same | A token was checked only when a request's head arrived, though its body may take two minutes and a sync ten. It is checked again after the body, and before a read is answered. That check is of the device, since refusing a token that has been refreshed meanwhile would log its client out. | `security/ended_sessions.rs` | |
 | the same | A peer's 401 was kept from clients, but not the error code that goes with it. | `another_server_cannot_tell_our_users_that_their_sessions_have_ended` | |
@@ -105,7 +105,7 @@ a test. The commit is the one that records the fix. Where no test is named, it i
 | the same | A message was kept out of history because its sender's server had lost that join with a disk, and made another beside it. | `history_has_what_was_said_on_a_join_that_lost_only_to_the_users_next` | |
 | simulator, with forgeries | A notice of withdrawal was lost if the room was an invite at that moment. | `a_notice_that_falls_while_the_room_is_an_invite_comes_with_the_join` | |
 | simulator, with liars and forgeries | So was one that fell between a client's last sync and its user's leave, if the next sync found an invite. | `a_notice_that_fell_between_the_last_sync_and_the_leave_comes_with_the_next_join` | |
-| simulator, seed 10,142,339 | A server whose join had lost to its user's earlier knock was shown the heads once, too early to count them, and never again. | `a_server_that_goes_on_beside_its_users_recent_knock_is_shown_the_heads_again` | |
+| simulator, seed 10,142,339 | A server whose join had lost to its user's earlier knock was shown the heads once, too early to count them, and never again. | `a_server_that_goes_on_beside_its_users_recent_knock_is_shown_its_kick_again` | |
 | simulator, seed 96,000,881 | Under partial state [a fork in the levels brought back a banned member](bugs/a-fork-brought-back-a-banned-member.md). | `a_fork_of_two_moderators_does_not_bring_back_a_member_whose_ban_is_omitted` | |
 | simulator, seed 10,161,616 | A banned user's message that was shown early under partial state stayed shown if the state before it never came. | `what_a_banned_user_got_shown_under_partial_state_is_withdrawn_though_its_parent_is_lost` | |
 | simulator, with a liar | A deceived resident kept its doubtful power levels out of our join, and our first message cited them. | `a_message_does_not_rest_on_newer_levels_than_the_resident_put_into_our_join` | |

@@ -19,4 +19,4 @@ The witnesses were asked at once when our user spoke, and afterwards the outbox 
 **What stays.** It showed two races, which are fixed. Delivery kept an event's state for a second, and so could judge by one that a witness had just corrected.
 And a transaction that was under way undid a going back (`what_was_withheld_from_a_transaction_that_is_still_under_way_is_sent_after_it`).
 
-**The test.** `a_server_whose_leave_the_resident_hid_is_not_given_our_own_users_messages` is expected to fail.
+**The test.** `a_server_whose_leave_the_resident_hid_is_given_our_own_users_messages_like_a_member` shows that limit.

@@ -7,7 +7,7 @@
 **The fix.** Such an event is given in full only if it seems older than our join, the server's exit or the closing of the public room, or if the room is public now. Any other is given redacted, which will do for an auth event.
 The exit must be one that we had when the server dropped out. Otherwise an outsider could join on old parents, and leave with any depth and time.
 
-**The tests.** `a_change_in_a_gap_is_given_in_full_only_if_it_is_from_before_the_closing` and `a_leave_that_claims_to_be_later_earns_no_change_from_a_gap`.
+**The tests.** `a_change_in_a_gap_is_given_in_full_if_it_is_from_before_the_closing_and_otherwise_not_at_all` and `a_leave_that_claims_to_be_later_earns_no_change_from_a_gap`.
 
 **The cost.** In a room that is not public, a removed server gets such a change redacted if it crossed the removal, or if its sender's clock was ahead. So it does if its exit came from a gap, and has got a row since.
 

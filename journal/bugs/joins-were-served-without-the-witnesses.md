@@ -11,4 +11,4 @@
 **What is left.** Silence still ends the wait. We tried refusing new servers while a witness was unheard and our resident answered, but for our own users' invitees.
 The simulator's seed 288, in which one server dies and nobody lies, then refused a latecomer who named only us, over seven minutes after that death. So we took it out again.
 
-**The test.** `a_moderator_who_bears_out_the_resident_opens_no_room_while_an_honest_one_can_be_asked`. `a_user_whose_ban_the_resident_hid_is_not_let_in_though_no_witness_answers` is expected to fail.
+**The test.** `a_moderator_who_bears_out_the_resident_opens_no_room_while_an_honest_one_can_be_asked`. `a_user_whose_ban_the_resident_hid_is_let_in_if_nobody_else_answers` shows that limit.
