@@ -1,8 +1,8 @@
 //! All of a server's application services.
 
-use std::{collections::BTreeSet, net::IpAddr, sync::Arc};
+use std::{collections::BTreeSet, net::IpAddr, sync::Arc, time::Duration};
 
-use ruma::{OwnedRoomId, RoomAliasId, ServerName, UserId, api::error::ErrorCode};
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedRoomId, RoomAliasId, ServerName, UserId, api::error::ErrorCode};
 use wade_http::{MatrixError, Result};
 use wade_limits::{Leases, Payer, RateLimiter, RateLimits, strangers};
 use wade_net::WebClient;
@@ -13,6 +13,10 @@ use crate::{
     feed::{Feed, Sources},
     registration::TokenDigest,
 };
+
+/// How long the backlog of a service that is not registered is kept. Its saved transactions have the
+/// text of messages, which no redaction or expiry reaches while nothing is sent.
+const KEPT_FOR: Duration = Duration::from_hours(30 * 24);
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -52,15 +56,15 @@ impl Appservices {
     }
 
     /// Gives each sender an account, and each new application service its cursor: it is owed what
-    /// happens from now on. One that is no longer registered is owed nothing, and the sessions that
-    /// it has opened end, as do those of users who have left its namespace. Their devices stay, with
-    /// the room keys that wait for them, since a file may be left out by mistake. This blocks.
+    /// happens from now on. The sessions end that a service has opened which is no longer registered, as
+    /// do those of users who have left its namespace. Their devices stay, with the room keys that wait
+    /// for them, since a file may be left out by mistake. This blocks.
     pub fn enrol(&self) -> wade_store::Result<()> {
         let (mut batch, known) = (Batch::default(), self.store.appservices()?);
-        for id in known.iter().filter(|id| self.with_url().all(|it| it.id() != **id)) {
-            batch.remove_appservice(id);
+        for (id, absent_since) in &known {
+            self.follow_presence_of(id, *absent_since, &mut batch);
         }
-        for new in self.with_url().filter(|it| known.iter().all(|id| id != it.id())) {
+        for new in self.with_url().filter(|it| known.iter().all(|(id, _)| id != it.id())) {
             batch.add_appservice(new.id());
         }
         for (user, device, id) in self.store.appservice_sessions()? {
@@ -80,6 +84,24 @@ impl Appservices {
             self.store.commit_blocking(batch)?;
         }
         Ok(())
+    }
+
+    /// A service that is no longer registered keeps its backlog, and is owed no events of that time.
+    fn follow_presence_of(&self, appservice: &str, absent_since: Option<u64>, batch: &mut Batch) {
+        let now = u64::from(MilliSecondsSinceUnixEpoch::now().get());
+        match (self.with_url().any(|it| it.id() == appservice), absent_since) {
+            (true, None) => {}
+            (true, Some(_)) => batch.end_appservice_absence(appservice),
+            (false, None) => {
+                tracing::warn!(appservice, "it is no longer registered, and is sent nothing");
+                batch.begin_appservice_absence(appservice, now);
+            }
+            (false, Some(since)) if Duration::from_millis(now.saturating_sub(since)) > KEPT_FOR => {
+                tracing::warn!(appservice, "it has long been gone, and its backlog is dropped");
+                batch.remove_appservice(appservice);
+            }
+            (false, Some(_)) => {}
+        }
     }
 
     /// Starts sending transactions, from where each application service had come to.

@@ -1,5 +1,7 @@
 //! How far each application service has been told what has happened.
 
+use std::ops::Range;
+
 use ruma::{DeviceId, OwnedDeviceId, OwnedRoomId, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 
@@ -40,12 +42,16 @@ pub struct AppserviceProgress {
     pub unacknowledged: Vec<SavedTransaction>,
     /// Likewise those that it refuses while it takes others.
     pub put_aside: Vec<SavedTransaction>,
+    /// When it was not registered, from the cursor on. The oldest first.
+    pub absences: Vec<Range<StreamPosition>>,
 }
 
 impl Store {
-    /// The IDs of those that have a cursor.
-    pub fn appservices(&self) -> Result<Vec<String>> {
-        self.values("SELECT appservice FROM appservices", params![])
+    /// The IDs of those that have a cursor. One that is absent has the date since which it has been.
+    pub fn appservices(&self) -> Result<Vec<(String, Option<u64>)>> {
+        let sql = "SELECT appservices.appservice, time FROM appservices LEFT JOIN appservice_absences
+                   ON appservice_absences.appservice = appservices.appservice AND finish IS NULL";
+        self.rows(sql, params![])
     }
 
     pub fn appservice_progress(&self, id: &str) -> Result<AppserviceProgress> {
@@ -59,7 +65,11 @@ impl Store {
             let rows = self.rows(sql, params![id, is_put_aside])?.into_iter();
             Ok(rows.map(|(id, body)| SavedTransaction { id, body }).collect())
         };
+        let sql = "SELECT start, finish FROM appservice_absences
+                   WHERE appservice = ?1 AND finish IS NOT NULL ORDER BY start";
+        let absences = self.rows(sql, params![id])?.into_iter().map(|(start, end)| start..end);
         Ok(AppserviceProgress {
+            absences: absences.collect(),
             cursor: AppserviceCursor { position, place: place.map(|Packed(place)| place) },
             last_transaction,
             unacknowledged: transactions(false)?,
@@ -94,7 +104,19 @@ impl Batch {
         self.push_at_position("INSERT INTO appservices VALUES (?1, NULL, 0, ?2)", params![id]);
     }
 
+    pub fn begin_appservice_absence(&mut self, id: &str, date: u64) {
+        let sql = "INSERT INTO appservice_absences VALUES (?1, ?2, ?3, NULL)";
+        self.push_at_position(sql, params![id, date]);
+    }
+
+    pub fn end_appservice_absence(&mut self, id: &str) {
+        let sql =
+            "UPDATE appservice_absences SET finish = ?2 WHERE appservice = ?1 AND finish IS NULL";
+        self.push_at_position(sql, params![id]);
+    }
+
     pub fn remove_appservice(&mut self, id: &str) {
+        self.push("DELETE FROM appservice_absences WHERE appservice = ?1", params![id]);
         self.push("DELETE FROM appservices WHERE appservice = ?1", params![id]);
         self.push("DELETE FROM appservice_transactions WHERE appservice = ?1", params![id]);
     }
@@ -104,6 +126,8 @@ impl Batch {
             "UPDATE appservices SET position = ?2, place = ?3 WHERE appservice = ?1",
             params![id, cursor.position, cursor.place.clone().map(Packed)],
         );
+        let sql = "DELETE FROM appservice_absences WHERE appservice = ?1 AND finish <= ?2";
+        self.push(sql, params![id, cursor.position]);
     }
 
     /// `last` is the highest ID that has been used.

@@ -133,7 +133,7 @@ impl Feed {
         self.send_all(saved.unacknowledged).await?;
 
         let [mut saved_at, mut retried_at, mut short_round_due] = [Instant::now(); 3];
-        let mut reader = Reader::new(self.appservice.clone(), self.sources.clone(), saved.cursor);
+        let mut reader = Reader::new(self.appservice.clone(), self.sources.clone(), saved.cursor, saved.absences);
         loop {
             let (has_suspects, mut has_pinged) = (!self.suspects.is_empty(), false);
             if let Some(head) = reader.caught_up_to() {

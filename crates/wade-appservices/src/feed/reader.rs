@@ -5,14 +5,14 @@
 //! outside a room's graph, since those that still stand are their users' latest. What is ephemeral
 //! comes last, since a receipt may name one of those events. A long round takes many steps.
 
-use std::{collections::BTreeSet, ops::Bound};
+use std::{collections::BTreeSet, ops::{Bound, Range}};
 
 use ruma::{OwnedUserId, RoomId};
 use wade_encryption::members_to_fetch;
 use wade_graph::RoomState;
 use wade_rooms::{LogIndex, Mark, Result, View};
 use wade_store::{
-    Store,
+    Store, StreamPosition,
     appservices::{AppserviceCursor, Place},
     change_index::{Cursor, Kind, Kinds},
 };
@@ -39,10 +39,12 @@ pub(super) struct Reader {
     place: Option<Place>,
     /// The changes of that round. They are looked for again after a restart.
     changes: Option<Changes>,
+    /// When the service was not registered. A round lies within one of these, or outside all.
+    absences: Vec<Range<StreamPosition>>,
 }
 
 impl Reader {
-    pub(super) fn new(appservice: Appservice, sources: Sources, cursor: AppserviceCursor) -> Self {
+    pub(super) fn new(appservice: Appservice, sources: Sources, cursor: AppserviceCursor, absences: Vec<Range<StreamPosition>>) -> Self {
         Self {
             interest: Interest::new(appservice.clone()),
             ephemeral: Ephemeral::new(&sources),
@@ -51,6 +53,7 @@ impl Reader {
             since: Cursor { position: cursor.position, ..Cursor::default() },
             place: cursor.place,
             changes: None,
+            absences,
         }
     }
 
@@ -75,7 +78,9 @@ impl Reader {
             }
             (None, None) => self.begin_round(store, &mut step)?,
         };
-        self.place = self.add_events(store, &changes, &mut step)?;
+        if !self.was_absent(&changes) {
+            self.place = self.add_events(store, &changes, &mut step)?;
+        }
         match self.place {
             Some(_) => self.changes = Some(changes),
             None => self.end_round(store, &changes, &mut step)?,
@@ -83,9 +88,18 @@ impl Reader {
         Ok(step)
     }
 
+    /// Of such a round it gets only what its devices need in order to go on encrypting.
+    fn was_absent(&self, round: &Changes) -> bool {
+        self.absences.iter().any(|absence| absence.contains(&round.since.position))
+    }
+
     fn begin_round(&self, store: &Store, step: &mut Step) -> Result<Changes> {
         let (appservice, since, head) = (&self.appservice, self.since, store.changes().head());
         let mut changes = Changes::find(store, appservice, since, head)?;
+        let mut edges = self.absences.iter().flat_map(|absence| [absence.start, absence.end]);
+        if let Some(edge) = edges.find(|&edge| edge > since.position) {
+            changes.until.position = changes.until.position.min(edge);
+        }
 
         if changes.may_have_memberships() {
             let until = &mut changes.until.position;
@@ -148,7 +162,8 @@ impl Reader {
 
     fn end_round(&mut self, store: &Store, changes: &Changes, step: &mut Step) -> Result<()> {
         self.since = changes.until;
-        if changes.may_have_memberships() {
+        let was_registered = !self.was_absent(changes);
+        if was_registered && changes.may_have_memberships() {
             self.add_outside(store, changes, step)?;
         }
         let registration = self.appservice.registration.clone();
@@ -156,7 +171,7 @@ impl Reader {
             return Ok(());
         }
         let rooms = self.interesting_rooms(changes)?;
-        if registration.wants_ephemeral() {
+        if was_registered && registration.wants_ephemeral() {
             self.ephemeral.add((store, &self.appservice), changes, &rooms, step)?;
         }
         if registration.receive_key_updates {

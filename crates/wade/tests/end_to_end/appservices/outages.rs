@@ -171,3 +171,29 @@ async fn an_outage_that_ends_just_as_a_later_event_is_tried_ends_in_order() {
         "known issue: an event overtakes another at the end of an outage"
     );
 }
+
+#[tokio::test]
+async fn a_start_without_its_file_costs_it_only_what_was_said_in_that_run() {
+    let mut scene = Scene::new("").await;
+    let (room, _) = scene.bridged_room().await;
+    scene.bridge.receives_event(&scene.ada.say(&room, "Before").await).await;
+    scene.bridge.set_unrouted(true);
+    scene.ada.say(&room, "In a transaction").await;
+    scene.bridge.fails_once_more().await;
+    scene.ada.say(&room, "Behind it").await;
+
+    for between in ["Between", "Between again"] {
+        scene.server.unset("appservices.registrations").crash_and_restart().await;
+        scene.server.crash_and_restart().await;
+        scene.ada.say(&room, "While it is not registered").await;
+        let file = scene.bridge.register(&scene.world, "");
+        scene.server.set("appservices.registrations", [file]).crash_and_restart().await;
+        scene.ada.say(&room, between).await;
+    }
+    scene.bridge.set_unrouted(false);
+    ping(&scene).await;
+
+    scene.bridge.receives_event(&scene.ada.say(&room, "After").await).await;
+    let owed = ["Before", "In a transaction", "Behind it", "Between", "Between again", "After"];
+    assert_eq!(scene.bridge.messages(), owed);
+}
