@@ -1,4 +1,4 @@
-//! Rooms that an admin has blocked or purged. Nobody gets into one through this server.
+//! Rooms that an admin has blocked or purged, and closed ones. Nobody gets into one through this server.
 
 use ruma::RoomId;
 use wade_graph::{Membership, Unauthorized};
@@ -21,6 +21,8 @@ pub(crate) async fn check(
             Some("the room is blocked on this server")
         } else if store.purge_of(&room)? == Some(Purge::AwaitingRestart) {
             Some("the room has been purged from this server, which has yet to restart")
+        } else if store.is_closed(&room)? {
+            Some("the room has been purged from this server, whose admin has yet to confirm that")
         } else {
             None
         })

@@ -80,7 +80,7 @@ impl Import {
         let version = content.room_version.as_deref().unwrap_or("1").parse();
         let version = version.map_err(Error::invalid)?;
         let id = parse(version, create)?.room_id().to_owned();
-        if store.rooms()?.iter().any(|room| room.id == id) {
+        if store.rooms()?.iter().any(|room| room.id == id) || store.is_closed(&id)? {
             return Err(Error::invalid(format!("this server already knows {id}")));
         }
         let number = store.unused_room_number()?;

@@ -13,7 +13,7 @@ use crate::{
     data_dir::{IMPORTING_FILE, RESTORED_FILE, SIGNING_KEY_FILE, UNUSED_KEY_FILE},
     last_commit::LastCommit,
     ledger,
-    removals::Removals,
+    removals::{Removals, name_closed_rooms},
     secrets::{key_version, new_signing_key},
     storage::Storage,
 };
@@ -160,6 +160,7 @@ impl Home {
             lost = Some(removals.purge_again(store, &ledgers).await?);
             self.redo_lost_entries(&ledgers, media).await?;
         }
+        name_closed_rooms(store)?;
         // Only now, since they remember who is erased.
         let rooms = Rooms::open(store.clone(), identity.clone()).await;
         let rooms = rooms.with_context(|| storage.cannot_use())?;

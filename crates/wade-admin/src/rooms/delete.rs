@@ -41,7 +41,10 @@ pub(crate) async fn delete(
         set_blocked(&store, &admin, &id, true).await?;
     }
     rooms.check_not_lost(&id, None)?;
-    if !body.block && rooms.get(&id).is_none() && users_in(&store, &id).await?.is_empty() {
+    let mut closed = store.read(Store::closed_rooms).await?;
+    closed.retain(|(_, it)| *it == id);
+    let is_held = rooms.get(&id).is_some() || !closed.is_empty();
+    if !body.block && !is_held && users_in(&store, &id).await?.is_empty() {
         return Err(unknown());
     }
     let room = rooms.caught_up(&id).await;
@@ -58,8 +61,13 @@ pub(crate) async fn delete(
     store.commit(batch).await?;
     admin.did(format_args!("has taken this server out of {id}"));
 
-    if let Some(room) = room.filter(|_| body.purge.unwrap_or(true)) {
-        store.commit(room.read(purge).await?).await?;
+    if body.purge.unwrap_or(true) && (room.is_some() || !closed.is_empty()) {
+        let mut batch = match room {
+            Some(room) => room.read(purge).await?,
+            None => Batch::default(),
+        };
+        closed.iter().for_each(|(number, id)| batch.purge_room(*number, id));
+        store.commit(batch).await?;
         admin.did(format_args!("has purged {id}, which will be erased after the next start"));
     }
     Ok(Json(json!({

@@ -96,6 +96,13 @@ fn may_have_been_kept_out(
 ) -> Result<bool> {
     let has_joined =
         record.membership == Membership::Join && Some(record.position) > ask.position();
+    if has_joined && shown_outside(ask, record).is_some() {
+        // The very join that the state had is back, as when a closed room is opened again.
+        let join = mark.state.event(view, Slot::member(&ask.session.user_id))?;
+        if join.is_some_and(|join| record.event_id.as_deref() == Some(join.id())) {
+            return Ok(true);
+        }
+    }
     let Some(left) = record.departure.filter(|it| has_joined && it.log_end <= mark.log_end) else {
         return Ok(false);
     };

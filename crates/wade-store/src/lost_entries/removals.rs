@@ -11,9 +11,7 @@ use crate::{
 
 #[derive(Default)]
 pub struct LostRemovals {
-    pub purged: Vec<OwnedRoomId>,
-    /// It purges those again. The rooms must not be open yet.
-    pub purge: Batch,
+    pub purged: Vec<(RoomNumber, OwnedRoomId)>,
     pub redacted: BTreeMap<OwnedRoomId, Vec<OwnedEventId>>,
     /// It says that all are dealt with.
     pub done: Batch,
@@ -27,13 +25,8 @@ impl Store {
         for line @ (number, entry) in &self.lost_lines(folders)? {
             match entry {
                 Entry::RoomPurged(id) => {
-                    for room in self.rooms_unchanged_without(*number, id)? {
-                        lost.purge.purge_room(room, id);
-                        // Those who were still in it get their exits from other entries.
-                        let sql = "DELETE FROM memberships WHERE room_id = ?1 AND outside IS NULL";
-                        lost.purge.push(sql, params![&**id]);
-                        lost.purged.push(id.clone());
-                    }
+                    let rooms = self.rooms_unchanged_without(*number, id)?;
+                    lost.purged.extend(rooms.into_iter().map(|room| (room, id.clone())));
                 }
                 Entry::Redacted(room, event) => {
                     lost.redacted.entry(room.clone()).or_default().push(event.clone());
@@ -42,7 +35,6 @@ impl Store {
             }
             lost.done.keep_copy_of(line);
         }
-        lost.purge.entries.clear();
         Ok(lost)
     }
 
@@ -93,6 +85,13 @@ impl Store {
 }
 
 impl Batch {
+    /// For a purge that the ledger has already. No room may have been loaded yet.
+    pub fn purge_room_again(&mut self, number: RoomNumber, id: &RoomId) {
+        self.purge_room(number, id);
+        self.entries.pop();
+        self.remove_memberships_from_graph(id);
+    }
+
     /// Keeps a restore from showing the event again.
     pub fn note_redaction(&mut self, room: &RoomId, target: OwnedEventId) {
         self.entries.push(Entry::Redacted(room.to_owned(), target));

@@ -161,7 +161,9 @@ impl Store {
 
     /// Whether the room's log had any row at `position`.
     pub fn has_log(&self, room: &RoomId, position: StreamPosition) -> Result<bool> {
-        for number in self.values("SELECT room FROM rooms WHERE room_id = ?1", params![room])? {
+        let sql = "SELECT room FROM rooms
+                   WHERE room_id = ?1 AND room NOT IN (SELECT room FROM closed_rooms)";
+        for number in self.values(sql, params![room])? {
             if self.mark(number, position)?.is_some_and(|(_, mark)| mark.log_end != LogIndex::MIN) {
                 return Ok(true);
             }

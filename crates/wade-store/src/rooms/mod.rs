@@ -1,5 +1,6 @@
 //! The tables of rooms. Only a room's writer writes to them.
 
+mod closed;
 mod erasures;
 mod event_meta;
 mod events;
@@ -56,8 +57,11 @@ pub struct RoomRecord {
 }
 
 impl Store {
+    /// All but the [closed](Self::closed_rooms) ones.
     pub fn rooms(&self) -> Result<Vec<RoomRecord>> {
-        let rows = self.rows("SELECT room, room_id, version FROM rooms", params![])?;
+        let sql = "SELECT room, room_id, version FROM rooms
+                   WHERE room NOT IN (SELECT room FROM closed_rooms)";
+        let rows = self.rows(sql, params![])?;
         let record = |(number, id, version): (_, _, String)| {
             Ok(RoomRecord { number, id, version: version.parse().map_err(Error::damaged)? })
         };

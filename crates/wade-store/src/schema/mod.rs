@@ -93,6 +93,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("redaction_jobs.sql"),
     include_str!("email_links.sql"),
     include_str!("appservice_absences.sql"),
+    include_str!("closed_rooms.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

@@ -8,7 +8,7 @@ use super::{
     backups::{back_up, restore},
     copy_disk, put_data_back,
 };
-use crate::harness::{Server, User, World};
+use crate::harness::{Server, User, World, eventually};
 
 /// A server, its user, her room, and her message there.
 async fn with_a_message(world: &World) -> (Server, User, String, String) {
@@ -56,10 +56,64 @@ async fn a_purge_that_postgresql_has_lost_is_done_again() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an old data folder undoes a purge")]
 async fn a_purged_room_is_not_shown_from_an_old_data_folder() {
-    let stays_purged = stays_purged_in_a_copy_that_is_put_back(World::on_sqlite()).await;
-    assert!(stays_purged, "known issue: an old data folder undoes a purge");
+    assert!(stays_purged_in_a_copy_that_is_put_back(World::on_sqlite()).await);
+}
+
+/// The same, once the room has been purged and an earlier data folder is back.
+async fn with_a_closed_room(world: &World) -> (Server, User, String, String) {
+    let (mut server, ada, room, said) = with_a_message(world).await;
+    let listed = json!({ "visibility": "public" });
+    ada.put(&format!("/directory/list/room/{room}"), listed).await.ok();
+    let (token, copy) = (ada.token_now().await, copy_disk(world, &mut server).await);
+    purge(&server, &room);
+    put_data_back(&copy, server.set("federation.restored_wait_s", 0)).await;
+    server.crash_and_restart().await;
+
+    assert_ne!(ada.event(&room, &said).await.status, 200);
+    assert!(ada.sync(Some(&token)).await["rooms"]["leave"][&room].is_object());
+    assert!(ada.sync(None).await["rooms"]["join"][&room].is_null());
+    assert_eq!(ada.get("/publicRooms").await.ok()["chunk"], json!([]));
+    ada.try_join(&room, server.name()).await.refused(403, "M_FORBIDDEN");
+    assert!(server.log().matches(&format!("{room} was purged")).count() >= 2);
+    (server, ada, room, said)
+}
+
+#[tokio::test]
+async fn a_purged_room_of_an_old_data_folder_is_closed_until_the_operator_brings_it_back() {
+    let world = World::on_sqlite();
+    let (mut server, ada, room, _) = with_a_closed_room(&world).await;
+    let other = ada.create_public_room().await;
+    ada.say(&other, "Meanwhile").await;
+    let token = ada.token_now().await;
+
+    server.kill();
+    assert!(server.command("restored").arg("--undo-removals").output().unwrap().status.success());
+    server.start().await;
+
+    ada.say(&room, "Back").await;
+    assert_eq!(ada.history(&room).await, ["Secret", "Back"]);
+    assert_eq!(ada.history(&other).await, ["Meanwhile"]);
+    let sync = ada.sync(Some(&token)).await;
+    assert!(sync["rooms"]["join"][&room].to_string().contains("m.room.create"), "{sync}");
+}
+
+#[tokio::test]
+async fn a_closed_room_that_is_purged_once_more_is_erased() {
+    let world = World::on_sqlite();
+    let (mut server, ada, room, said) = with_a_closed_room(&world).await;
+
+    purge(&server, &room);
+    server.kill();
+    assert!(server.command("restored").arg("--undo-removals").output().unwrap().status.success());
+    server.start().await;
+
+    let operator = server.client().with_token(&server.operator_token());
+    let status = format!("/_synapse/admin/v2/rooms/delete_status/{room}");
+    let is_erased = async || (operator.get(&status).await.text("status") == "complete").then_some(());
+    eventually("the room is erased", is_erased).await;
+    assert_ne!(ada.event(&room, &said).await.status, 200);
+    assert!(ada.sync(None).await["rooms"]["join"][&room].is_null());
 }
 
 #[tokio::test]
