@@ -9,7 +9,7 @@ use wade_appservices::Appservices;
 use wade_graph::Membership;
 use wade_http::{MatrixError, Result};
 use wade_store::{
-    Batch, Store,
+    Batch, Precaution, Store,
     accounts::{Account, NOTICES_LOCALPART},
 };
 
@@ -105,7 +105,20 @@ impl Accounts {
                 "That name belongs to an account that was lost. Its owner can ask an admin for it";
             return Err(MatrixError::bad_request(ErrorCode::UserInUse, why));
         }
+        if self.store.read(|store| store.has_precaution(Precaution::RegistrationIsClosed)).await? {
+            return Err(MatrixError::forbidden(
+                "Registration is closed, since the list of accounts was lost. An admin can give you \
+                 a name, or open it again",
+            ));
+        }
         Ok(user_id)
+    }
+
+    /// Lets anybody pick a name again, after a loss that left no list of them.
+    pub async fn open_registration(&self) -> Result<()> {
+        let mut batch = Batch::default();
+        batch.set_precaution(Precaution::RegistrationIsClosed, false);
+        Ok(self.store.commit(batch).await.map(drop)?)
     }
 
     /// Without a password, the account is reachable only through the session it starts with.

@@ -100,6 +100,7 @@ fn users(routes: Api) -> Api {
         .serve_raw(Method::GET, "/_synapse/admin/v2/users", users::list::all_v2)
         .serve_raw(Method::GET, "/_synapse/admin/v3/users", users::list::all_v3)
         .serve_raw(Method::GET, "/_synapse/admin/v1/username_available", users::list::availability)
+        .serve_raw(Method::POST, "/_wade/admin/v1/registration/open", users::registration::open)
         .serve_raw(Method::GET, "/_synapse/admin/v2/users/{user_id}", users::list::one)
         .serve_raw(Method::GET, "/_synapse/admin/v1/users/{user_id}/joined_rooms", users::list::joined_rooms)
         .serve_raw(Method::PUT, "/_synapse/admin/v2/users/{user_id}", users::change::put)

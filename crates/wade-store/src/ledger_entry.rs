@@ -24,6 +24,8 @@ pub(crate) enum Entry {
     LoggedIn(OwnedUserId, OwnedDeviceId),
     Refreshed(OwnedUserId, OwnedDeviceId),
     LoggedOut(OwnedUserId, OwnedDeviceId),
+    /// The device stays, with its keys.
+    SessionRevoked(OwnedUserId, OwnedDeviceId),
     /// With the device that was spared.
     LoggedOutEverywhere(OwnedUserId, Option<OwnedDeviceId>),
     Admin(OwnedUserId, bool),
@@ -40,6 +42,8 @@ pub(crate) enum Entry {
     TokenUsed(Digest, u64),
     TokenRemoved(Digest),
     AdminTokenSpent([u8; 32]),
+    /// Because an earlier ledger was lost.
+    RegistrationClosed(bool),
     /// With the admin, unless the block was lifted.
     RoomBlocked(OwnedRoomId, Option<OwnedUserId>),
     Quarantined(OwnedServerName, String, bool),
@@ -68,7 +72,7 @@ impl Entry {
         Some(match self {
             Self::Created(user) => creation_of(user),
             Self::PasswordHash(user, _) => format!("password {user}"),
-            Self::LoggedIn(user, device) | Self::LoggedOut(user, device) => {
+            Self::LoggedIn(user, device) | Self::LoggedOut(user, device) | Self::SessionRevoked(user, device) => {
                 session_of(user, device)
             }
             Self::Refreshed(user, device) => format!("refresh {user} {device}"),
@@ -86,6 +90,7 @@ impl Entry {
             }
             Self::TokenUsed(Digest(token), _) => format!("uses {token}"),
             Self::AdminTokenSpent(hash) => format!("spent {}", hex::encode(hash)),
+            Self::RegistrationClosed(_) => "registration".to_owned(),
             Self::RoomBlocked(room, _) => format!("block {room}"),
             Self::Quarantined(server, id, _) => format!("quarantine {server} {id}"),
             Self::UploadDeleted(_, id) => format!("upload {id}"),

@@ -47,6 +47,7 @@ mod owed_receipts;
 mod parallel;
 pub mod parked;
 pub mod postgres;
+mod precautions;
 mod profile_fields;
 mod published_rooms;
 pub mod pushers;
@@ -79,6 +80,7 @@ pub use self::{
     error::{Error, Result},
     lost_entries::{LostExit, LostJoin, LostRemovals},
     numbers::StreamPosition,
+    precautions::Precaution,
     runs::{Loss, Moment},
     sqlite::{Sqlite, SqliteFile, read_slowly_on_this_thread},
     store::Store,

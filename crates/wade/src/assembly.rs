@@ -18,6 +18,7 @@ use wade_tasks::{Backoff, spawn};
 use crate::{
     data_dir::{ADMIN_TOKEN_FILE, OPERATOR_TOKEN_FILE, PEPPER_FILE, REGISTRATION_TOKEN_FILE},
     home::Home,
+    missing_ledger,
     secrets::{new_token, parse_pepper},
     settings::{self, RegistrationMode, Settings},
     storage::Storage,
@@ -33,6 +34,7 @@ pub(crate) struct Assembled {
 /// Builds the client API and the federation API, and starts the work behind them.
 pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assembled> {
     let Home { identity, store, storage } = home;
+    missing_ledger::take_precautions(home).await?;
     let settings::Federation { outgoing, conduct, .. } = settings.federation;
     let allowing = |allow_ips| wade_net::Settings { allow_ips, ..outgoing.clone() };
     let web = WebClients {
@@ -56,6 +58,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
     let servers = outgoing.servers.clone();
     let transport = Transport::new(identity.clone(), outgoing)?;
     let rooms = home.open_rooms(&settings.media, Default::default()).await?;
+    missing_ledger::warn_if_registration_is_closed(home)?;
     spawn(erase_purged_rooms(store.clone()));
     let features = Features::start(
         &identity.server_name,

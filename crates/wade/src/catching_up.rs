@@ -8,17 +8,27 @@ use ruma::OwnedRoomId;
 use crate::{
     data_dir::{DataDir, RESTORED_FILE},
     home::Home,
+    missing_ledger::Credentials,
     removals::Removals,
     rotate_key::reconcile_keys,
     settings::Settings,
     storage::Storage,
 };
 
+/// What an operator decides at a restore.
+#[derive(clap::Args)]
+pub(crate) struct Choices {
+    #[command(flatten)]
+    removals: Removals,
+    #[command(flatten)]
+    credentials: Credentials,
+}
+
 /// `wade restored`, which is also the last step of `wade restore` from a `backup`.
 pub(crate) async fn restored(
     settings: &Settings,
     backup: Option<&Path>,
-    removals: Removals,
+    Choices { removals, credentials }: Choices,
 ) -> Result<()> {
     let storage = existing_storage(settings)?;
     if backup.is_none() {
@@ -26,6 +36,7 @@ pub(crate) async fn restored(
     }
     let home = Home::open(storage, &settings.server_name).await?;
     reconcile_keys(&home, backup).await?;
+    credentials.prepare_first_start(&home).await?;
     home.open_rooms(&settings.media, removals.with_backup_if(backup.is_some())).await?;
     println!("No event will be signed in a shared room until it has caught up with other servers");
     println!(

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use ruma::ServerName;
 use wade_graph::Identity;
 use wade_rooms::Rooms;
-use wade_store::{Batch, Store};
+use wade_store::{Batch, Precaution, Store};
 
 use crate::{
     damaged_log,
@@ -112,6 +112,7 @@ impl Home {
                         "{path} is older than the database, so rooms may have been lost"
                     );
                     store.note_restore(&mut batch);
+                    batch.set_precaution(Precaution::CloseRegistration, true);
                 }
                 store.commit(batch).await?;
             }

@@ -15,7 +15,7 @@ use crate::data_dir::DataDir;
 const NAME: &str = "ledger";
 
 /// The second is for a server that cannot write beside its data folder.
-fn places(data: &DataDir) -> [PathBuf; 2] {
+pub(crate) fn places(data: &DataDir) -> [PathBuf; 2] {
     let data = path::absolute(data.path()).unwrap_or_else(|_| data.path().to_owned());
     [data.with_added_extension(NAME), data.join(NAME)]
 }

@@ -27,6 +27,7 @@ mod lost_keys;
 mod memory;
 mod metrics;
 mod migrate;
+mod missing_ledger;
 mod moderation;
 mod one_port;
 mod process;
@@ -47,7 +48,7 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 
 pub use crate::embedded::Embedded;
-use crate::{removals::Removals, settings::Settings};
+use crate::{catching_up::Choices, settings::Settings};
 
 /// A Matrix homeserver that joins huge rooms in seconds.
 #[derive(Parser)]
@@ -95,10 +96,10 @@ enum Configured {
     Restore {
         folder: PathBuf,
         #[command(flatten)]
-        removals: Removals,
+        choices: Choices,
     },
     /// Tell a stopped server that its database is an old copy, so that it catches up before it signs.
-    Restored(Removals),
+    Restored(Choices),
     /// Let a stopped server sign events although it has lost some and has not caught up.
     SignAnyway {
         /// Only in this room.
@@ -141,13 +142,13 @@ fn run_with(settings: Settings, command: Configured) -> Result<()> {
         Configured::Import { events } => runtime.block_on(import::import(settings, &events)),
         Configured::ImportSynapse(import) => import.run(&settings, &runtime),
         Configured::Backup(backup) => backup::backup(&settings, backup),
-        Configured::Restore { folder, removals } => {
+        Configured::Restore { folder, choices } => {
             backup::restore(&settings, &folder).and_then(|()| {
-                runtime.block_on(catching_up::restored(&settings, Some(&folder), removals))
+                runtime.block_on(catching_up::restored(&settings, Some(&folder), choices))
             })
         }
-        Configured::Restored(removals) => {
-            runtime.block_on(catching_up::restored(&settings, None, removals))
+        Configured::Restored(choices) => {
+            runtime.block_on(catching_up::restored(&settings, None, choices))
         }
         Configured::SignAnyway { room } => {
             runtime.block_on(catching_up::sign_anyway(&settings, room))

@@ -16,7 +16,7 @@ use wade_graph::VerifyKey;
 use wade_keys::ImportedKeys;
 use wade_store::Batch;
 
-use crate::{data_dir::RESTORED_FILE, home::Home, rotate_key::rotate};
+use crate::{data_dir::{LAST_COMMIT_FILE, RESTORED_FILE}, home::Home, rotate_key::rotate};
 
 const EXTENSION: &str = "keys";
 
@@ -126,6 +126,11 @@ fn inherit_ledgers(
         let later = listed.iter().filter(|it| theirs.iter().all(|other| other.key != it.key));
         fs::write(ours, String::from_iter(theirs.iter().chain(later).map(Listed::line)))?;
         File::open(ours)?.sync_all()?;
+        let [from, to] = [&other, ours].map(|it| it.with_extension(LAST_COMMIT_FILE));
+        if from.try_exists()? && !to.try_exists()? {
+            // It shows that the ledger has outlived the loss.
+            fs::copy(from, to)?;
+        }
         // Last, so that a crash has it all done again.
         fs::remove_file(other)?;
     }

@@ -148,7 +148,7 @@ impl Node {
         for localpart in &self.localparts {
             let user = match self.register(localpart).await {
                 // Only the operator can give out the name of a lost account.
-                Err(error) if format!("{error:#}").contains("M_USER_IN_USE") => {
+                Err(error) if format!("{error:#}").contains("was lost") => {
                     self.register_admin(localpart, SHARED_SECRET).await?
                 }
                 outcome => outcome?,

@@ -4,6 +4,7 @@ pub(crate) mod change;
 pub(crate) mod devices;
 pub(crate) mod list;
 pub(crate) mod records;
+pub(crate) mod registration;
 pub(crate) mod standing;
 
 use ruma::OwnedUserId;

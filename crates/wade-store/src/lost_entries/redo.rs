@@ -8,7 +8,7 @@ use std::{
 use ruma::{DeviceId, MilliSecondsSinceUnixEpoch, UserId};
 
 use crate::{
-    Batch, Result, Store, Value,
+    Batch, Precaution, Result, Store, Value,
     devices::TokenHash,
     emails::folded,
     encryption::Received,
@@ -179,6 +179,7 @@ impl Redo<'_> {
                     log_out(batch, user, device);
                 }
             }
+            Entry::SessionRevoked(user, device) => batch.revoke_session(user, device),
             Entry::LoggedOutEverywhere(user, spared) => {
                 for id in store.devices(user)?.into_iter().map(|it| it.device_id) {
                     if spared.as_ref() != Some(&id) && stored.of(&session_of(user, &id)) < *number {
@@ -219,6 +220,9 @@ impl Redo<'_> {
                 if !store.is_admin_token_spent(TokenHash(*hash))? {
                     batch.spend_admin_token(TokenHash(*hash));
                 }
+            }
+            Entry::RegistrationClosed(is_so) => {
+                batch.set_precaution(Precaution::RegistrationIsClosed, *is_so);
             }
             Entry::RoomBlocked(room, Some(admin)) => batch.block_room(room, admin),
             Entry::RoomBlocked(room, None) => batch.unblock_room(room),

@@ -94,6 +94,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("email_links.sql"),
     include_str!("appservice_absences.sql"),
     include_str!("closed_rooms.sql"),
+    include_str!("precautions.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

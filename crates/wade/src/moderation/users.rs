@@ -27,6 +27,8 @@ pub(crate) enum Command {
         #[arg(long)]
         admin: bool,
     },
+    /// Let people register again, after a lost disk has closed that.
+    OpenRegistration,
     /// Log a user out everywhere, and print a new password.
     ResetPassword { user: String },
     /// Make a user an admin.
@@ -90,6 +92,10 @@ impl Command {
                 let body = json!({ "password": password, "admin": admin });
                 let account = call(Method::PUT, "v2/users", &user, body).await?;
                 println!("Created {}, with the password {password}", text(&account["name"]));
+            }
+            Self::OpenRegistration => {
+                api.call(Method::POST, "/_wade/admin/v1/registration/open", json!({})).await?;
+                println!("People can register as `registration.mode` says");
             }
             Self::ResetPassword { user } => {
                 call(Method::POST, "v1/reset_password", &user, json!({ "new_password": password }))

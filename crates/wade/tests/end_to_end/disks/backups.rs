@@ -125,21 +125,6 @@ async fn a_command_after_a_restore_does_not_begin_the_wait_for_peers() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a restore revives a session")]
-async fn a_session_that_was_logged_out_stays_so_though_the_ledger_is_lost_too() {
-    let world = World::on_sqlite();
-    let mut server = world.wade().await;
-    let (ada, backup) = (server.user("ada").await, back_up(&world, &server));
-    ada.post("/logout", json!({})).await.ok();
-    server.kill();
-    server.lose_ledger();
-    restore(&mut server, &backup);
-    server.start().await;
-    let answer = ada.get("/account/whoami").await;
-    assert!(answer.status == 401, "known issue: a restore revives a session");
-}
-
-#[tokio::test]
 #[should_panic(expected = "known issue: a restored room without a peer signs nothing")]
 async fn a_restored_room_that_has_lost_nothing_goes_on_though_its_peer_is_gone() {
     let world = World::on_sqlite();

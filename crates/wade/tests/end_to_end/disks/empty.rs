@@ -270,10 +270,8 @@ async fn only_an_admin_gives_out_the_name_of_a_lost_account_that_a_room_knows() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a lost name is free")]
 async fn nobody_takes_the_name_of_a_lost_account_before_its_rooms_are_back() {
     let world = World::new();
     let (_hub, home, _) = after_bobs_account_was_lost(&world).await;
-    let answer = home.client().post("/register", wish_to_be_bob()).await;
-    assert!(answer.status != 200, "known issue: a lost name is free");
+    home.client().post("/register", wish_to_be_bob()).await.refused(403, "M_FORBIDDEN");
 }

@@ -9,6 +9,7 @@ mod full;
 mod keys;
 mod ledger;
 mod memberships;
+mod missing_ledger;
 mod old;
 mod order;
 mod power;
