@@ -59,8 +59,8 @@ pub(crate) enum Entry {
     Outside(OwnedUserId, OwnedRoomId, Membership, OwnedEventId, String),
     Peer(OwnedRoomId, OwnedServerName),
     RoomPurged(OwnedRoomId),
-    /// By one of our users.
-    Redacted(OwnedRoomId, OwnedEventId),
+    /// By one of our users, whom earlier builds did not name.
+    Redacted(OwnedRoomId, OwnedEventId, #[serde(default)] Option<OwnedUserId>),
     /// How far a device has had its messages: a position in each of the last few runs, the latest
     /// first, and the number of the first message that it has not had.
     Received(OwnedUserId, OwnedDeviceId, Vec<(u64, u64)>, Option<u64>),
@@ -105,7 +105,7 @@ impl Entry {
             Self::Received(..) => return None,
             Self::Peer(room, peer) => format!("peer {room} {peer}"),
             Self::RoomPurged(room) => format!("purge {room}"),
-            Self::Redacted(_, event) => format!("redaction {event}"),
+            Self::Redacted(_, event, _) => format!("redaction {event}"),
         })
     }
 

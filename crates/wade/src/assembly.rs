@@ -18,7 +18,7 @@ use wade_tasks::{Backoff, spawn};
 use crate::{
     data_dir::{ADMIN_TOKEN_FILE, OPERATOR_TOKEN_FILE, PEPPER_FILE, REGISTRATION_TOKEN_FILE},
     home::Home,
-    missing_ledger,
+    missing_ledger, owed_redactions,
     secrets::{new_token, parse_pepper},
     settings::{self, RegistrationMode, Settings},
     storage::Storage,
@@ -81,6 +81,8 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
     )
     .await
     .with_context(|| storage.cannot_use())?;
+
+    owed_redactions::start(store, &rooms)?;
 
     let (media, delivery) = (features.media.clone(), federation.delivery());
     let kept =

@@ -30,6 +30,7 @@ mod migrate;
 mod missing_ledger;
 mod moderation;
 mod one_port;
+mod owed_redactions;
 mod process;
 mod removals;
 mod rotate_key;

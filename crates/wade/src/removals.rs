@@ -47,18 +47,21 @@ impl Removals {
         Ok(lost)
     }
 
+    /// The content goes at once, and the redactions are [signed again](crate::owed_redactions) later.
     pub(crate) async fn redact_again(
         self,
         lost: LostRemovals,
         store: &Store,
         rooms: &Rooms,
     ) -> Result<()> {
-        for (room, events) in lost.redacted {
-            if let Some(room) = rooms.get(&room).filter(|_| !self.undo_removals) {
-                room.erase_again(events).await?;
+        let LostRemovals { redacted, mut done, .. } = lost;
+        for (id, redactions) in redacted.into_iter().filter(|_| !self.undo_removals) {
+            redactions.iter().for_each(|it| done.add_owed_redaction(&id, it));
+            if let Some(room) = rooms.get(&id) {
+                room.erase_again(redactions.into_iter().map(|it| it.target).collect()).await?;
             }
         }
-        Ok(store.commit(lost.done).await.map(drop)?)
+        Ok(store.commit(done).await.map(drop)?)
     }
 }
 

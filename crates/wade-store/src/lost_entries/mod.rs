@@ -2,6 +2,7 @@
 
 mod acknowledgements;
 mod names_and_rooms;
+mod owed_redactions;
 mod redo;
 mod removals;
 mod spent_invites;
@@ -15,6 +16,7 @@ use std::{
 
 pub use self::{
     names_and_rooms::LostJoin,
+    owed_redactions::LostRedaction,
     removals::{LostExit, LostRemovals},
 };
 use crate::{

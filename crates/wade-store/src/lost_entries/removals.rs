@@ -2,9 +2,10 @@
 
 use std::{collections::BTreeMap, path::PathBuf};
 
-use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, UInt};
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, UInt, UserId};
 use wade_graph::Membership;
 
+use super::LostRedaction;
 use crate::{
     Batch, Result, Store, ledger_entry::Entry, media::MediaKey, rooms::RoomNumber, value::params,
 };
@@ -12,7 +13,7 @@ use crate::{
 #[derive(Default)]
 pub struct LostRemovals {
     pub purged: Vec<(RoomNumber, OwnedRoomId)>,
-    pub redacted: BTreeMap<OwnedRoomId, Vec<OwnedEventId>>,
+    pub redacted: BTreeMap<OwnedRoomId, Vec<LostRedaction>>,
     /// It says that all are dealt with.
     pub done: Batch,
 }
@@ -28,8 +29,9 @@ impl Store {
                     let rooms = self.rooms_unchanged_without(*number, id)?;
                     lost.purged.extend(rooms.into_iter().map(|room| (room, id.clone())));
                 }
-                Entry::Redacted(room, event) => {
-                    lost.redacted.entry(room.clone()).or_default().push(event.clone());
+                Entry::Redacted(room, target, sender) => {
+                    let redaction = LostRedaction { target: target.clone(), sender: sender.clone() };
+                    lost.redacted.entry(room.clone()).or_default().push(redaction);
                 }
                 _ => continue,
             }
@@ -93,7 +95,7 @@ impl Batch {
     }
 
     /// Keeps a restore from showing the event again.
-    pub fn note_redaction(&mut self, room: &RoomId, target: OwnedEventId) {
-        self.entries.push(Entry::Redacted(room.to_owned(), target));
+    pub fn note_redaction(&mut self, room: &RoomId, target: OwnedEventId, sender: &UserId) {
+        self.entries.push(Entry::Redacted(room.to_owned(), target, Some(sender.to_owned())));
     }
 }

@@ -39,6 +39,7 @@ const BY_ID: &[&str] = &[
     "DELETE FROM carried_settings WHERE room_id = ?1",
     "DELETE FROM followed_upgrades WHERE room_id = ?1 OR successor = ?1",
     "DELETE FROM owed_receipts WHERE room_id = ?1",
+    "DELETE FROM owed_redactions WHERE room_id = ?1",
     "DELETE FROM published_rooms WHERE room_id = ?1",
     "DELETE FROM receipts WHERE room_id = ?1",
     "DELETE FROM refused_events WHERE room_id = ?1",

@@ -95,6 +95,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("appservice_absences.sql"),
     include_str!("closed_rooms.sql"),
     include_str!("precautions.sql"),
+    include_str!("owed_redactions.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

@@ -13,7 +13,7 @@ impl Engine {
             && let Some(target) = self.buffer.find(&id)?
             && (is_by_same_server(event, &*self.buffer.event(target)?) || self.may_redact(event)?)
         {
-            self.buffer.batch.note_redaction(event.room_id(), id);
+            self.buffer.batch.note_redaction(event.room_id(), id, event.sender());
         }
         Ok(())
     }
@@ -52,8 +52,6 @@ impl Engine {
         for id in ids {
             events.extend(self.buffer.find(id)?.map(|it| self.buffer.event(it)).transpose()?);
         }
-        // Our state must have the same content as our peers', who may not have had the redaction.
-        events.retain(|event| event.state_key().is_none() || !self.is_shared());
         self.erase_all(&events)
     }
 

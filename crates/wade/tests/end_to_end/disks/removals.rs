@@ -8,7 +8,7 @@ use super::{
     backups::{back_up, restore},
     copy_disk, put_data_back,
 };
-use crate::harness::{Server, User, World, eventually};
+use crate::harness::{Gate, Server, User, World, eventually, texts};
 
 /// A server, its user, her room, and her message there.
 async fn with_a_message(world: &World) -> (Server, User, String, String) {
@@ -177,4 +177,63 @@ async fn an_operator_can_restore_a_backup_to_undo_a_purge_and_a_redaction() {
 
     ada.say(&room, "Back").await;
     assert_eq!(ada.history(&room).await, ["Secret", "Back"]);
+}
+
+/// Ada redacts a topic and a message after a backup, and her server is restored while its peer is cut off.
+/// Both servers must then show each without its content, and have one redaction of it.
+async fn redactions_outlast_a_restore(has_peer_had_them: bool) {
+    let world = World::on_sqlite();
+    let ((mut home, home_gate), (peer, peer_gate)) =
+        tokio::join!(world.gated_wade(), world.gated_wade());
+    let (ada, bob) = tokio::join!(home.user("ada"), peer.user("bob"));
+    let room = ada.create_public_room().await;
+    bob.join(&room, home.name()).await;
+    bob.state(&room).await;
+    let secrets = [ada.set_topic(&room, "Secret").await, bob.say(&room, "Secret").await];
+    tokio::join!(bob.sees(&room, &secrets[0]), ada.sees(&room, &secrets[1]));
+    let backup = back_up(&world, &home);
+    let is_redacted = async |user: &User, event: &str| {
+        let is_so = async || {
+            let shown = user.event(&room, event).await.ok();
+            let is_blank = shown["content"] == json!({});
+            (is_blank && shown["unsigned"]["redacted_because"]["sender"] == *ada.id).then_some(())
+        };
+        eventually("it is redacted", is_so).await;
+    };
+    let gates = [home_gate, peer_gate];
+    let cut_off = || gates.iter().for_each(|gate| gate.answer_in_its_place(502, ""));
+    if !has_peer_had_them {
+        cut_off();
+    }
+    for event in &secrets {
+        redact(&ada, &room, event).await;
+        if has_peer_had_them {
+            is_redacted(&bob, event).await;
+        }
+    }
+    cut_off();
+
+    restore(&mut home, &backup);
+    home.start().await;
+    assert!(!ada.content(&room, "m.room.topic").await.body.to_string().contains("Secret"));
+    home.crash_and_restart().await;
+    gates.iter().for_each(Gate::release);
+
+    for event in &secrets {
+        tokio::join!(is_redacted(&ada, event), is_redacted(&bob, event));
+    }
+    bob.sees(&room, &ada.say(&room, "After").await).await;
+    let page = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=100")).await.ok();
+    let kinds = texts(&page["chunk"], "/type");
+    assert_eq!(kinds.iter().filter(|it| *it == "m.room.redaction").count(), 2, "{kinds:?}");
+}
+
+#[tokio::test]
+async fn a_lost_redaction_that_had_reached_no_peer_is_signed_again() {
+    redactions_outlast_a_restore(false).await;
+}
+
+#[tokio::test]
+async fn a_lost_redaction_that_comes_back_holds_meanwhile_and_is_not_signed_again() {
+    redactions_outlast_a_restore(true).await;
 }
