@@ -144,12 +144,8 @@ known_issues! { imports:
         => "the messages come so often",
 }
 
-known_issues! { lost_leaves:
-    a_user_whose_leave_was_lost_can_join_again_among_plain_peers
-        => "her new join gets 503",
-}
-
 fixed! { restores:
+    a_user_whose_leave_was_lost_can_join_again_among_plain_peers,
     a_room_that_was_left_after_the_backup_stays_left_among_plain_peers,
 }
 

@@ -1,4 +1,4 @@
-"""Alice's leave is lost, and she joins again. The room waits to catch up, which a plain peer does not let it."""
+"""Alice's leave is lost, and she joins again. The room must not wait to catch up first, which a plain peer does not let it."""
 
 from _left import leave_and_restore
 from case import expect, run
