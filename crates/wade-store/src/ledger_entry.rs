@@ -61,8 +61,8 @@ pub(crate) enum Entry {
     RoomPurged(OwnedRoomId),
     /// By one of our users, whom earlier builds did not name.
     Redacted(OwnedRoomId, OwnedEventId, #[serde(default)] Option<OwnedUserId>),
-    /// How far a device has had its messages: a position in each of the last few runs, the latest
-    /// first, and the number of the first message that it has not had.
+    /// How far a device has had its messages: a run with a position in it, and the number of the first
+    /// message that it has not had. Earlier builds added the runs before that one.
     Received(OwnedUserId, OwnedDeviceId, Vec<(u64, u64)>, Option<u64>),
 }
 

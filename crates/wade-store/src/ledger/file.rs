@@ -8,6 +8,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use serde::{Serialize, de::DeserializeOwned};
+
 use super::{Entry, Line};
 use crate::{Error, Result};
 
@@ -18,24 +20,24 @@ pub(crate) fn read_all(files: impl IntoIterator<Item = PathBuf>) -> Result<Vec<L
     let mut lines = Vec::new();
     for file in files {
         let unreadable = |error| Error::Failed(format!("cannot read {}: {error}", file.display()));
-        lines.extend(read(&file).map_err(unreadable)?);
+        lines.extend(read::<Line>(&file).map_err(unreadable)?);
     }
     lines.sort_by_key(|&(number, _)| number);
     Ok(lines)
 }
 
-fn read(file: &Path) -> io::Result<Vec<Line>> {
+pub(crate) fn read<L: DeserializeOwned>(file: &Path) -> io::Result<Vec<L>> {
     let mut lines = Vec::new();
     if file.try_exists()? {
         for line in BufReader::new(File::open(file)?).split(b'\n') {
-            lines.extend(serde_json::from_slice::<Line>(&line?));
+            lines.extend(serde_json::from_slice::<L>(&line?));
         }
     }
     Ok(lines)
 }
 
 /// Gives the file, which has yet to be synced.
-pub(crate) fn append(file: &Path, lines: &[Line]) -> io::Result<File> {
+pub(crate) fn append(file: &Path, lines: &[impl Serialize]) -> io::Result<File> {
     let mut text = Vec::new();
     for line in lines {
         // First, so that a line which a crash has torn spoils no other.
@@ -49,7 +51,7 @@ pub(crate) fn append(file: &Path, lines: &[Line]) -> io::Result<File> {
 
 /// Drops all but each device's latest refresh and acknowledgement, and each outdated invite or knock. Gives the new size.
 pub(crate) fn compact(file: &Path) -> io::Result<u64> {
-    let (mut lines, mut seen) = (read(file)?, HashSet::new());
+    let (mut lines, mut seen) = (read::<Line>(file)?, HashSet::new());
     lines.sort_by_key(|&(number, _)| std::cmp::Reverse(number));
     let (count, mut devices) = (lines.len(), HashSet::new());
     lines.retain(|(_, it)| match it {

@@ -1,15 +1,23 @@
 //! To-device messages that the database still has, though their devices have acknowledged them.
 //!
-//! A position names the same commit in two histories only if it is from a run that both have.
+//! A position names the same commit in two histories only if it is from a run that both have. So the
+//! ledger also notes which run each has followed, and where that one ended.
+
+use std::{
+    collections::HashMap,
+    io,
+    path::{Path, PathBuf},
+};
 
 use ruma::{DeviceId, UserId};
 
 use crate::{
-    Batch, Result, Store, StreamPosition, encryption::Received, ledger_entry::Entry, value::params,
+    Batch, Result, Store, StreamPosition, encryption::Received, ledger::file, ledger_entry::Entry,
+    value::params,
 };
 
-/// A copy that is more starts ago than this repeats its messages.
-const RUNS_NOTED: usize = 16;
+/// For each run of any history, the run before it and that one's last position.
+pub(super) struct Predecessors(HashMap<u64, (u64, u64)>);
 
 impl Store {
     /// For a `batch` that [removes](Batch::remove_to_device) those messages.
@@ -26,25 +34,44 @@ impl Store {
                    ORDER BY number LIMIT 1";
         let unsent_from =
             self.value(sql, params![user, device, received.until, received.unsent_from])?;
-        let ends = self.ends_of_runs().map(|(run, end)| (run, end.min(received.until.0)));
-        let ends = ends.take(RUNS_NOTED).collect();
-        batch.entries.push(Entry::Received(user.into(), device.into(), ends, unsent_from));
+        let end = vec![(self.runs[self.runs.len() - 1].number, received.until.0)];
+        batch.entries.push(Entry::Received(user.into(), device.into(), end, unsent_from));
         Ok(())
     }
 
-    /// The latest of a lost history's `ends` that this database has too.
-    pub(super) fn last_shared_of(&self, ends: &[(u64, u64)]) -> Option<StreamPosition> {
-        ends.iter().find_map(|&(run, theirs)| {
-            let (_, ours) = self.ends_of_runs().find(|&(it, _)| it == run)?;
-            Some(StreamPosition(ours.min(theirs)))
-        })
+    /// Adds the runs that the ledger in `folder` lacks. Like acknowledgements, they are not worth a sync.
+    pub(super) fn note_runs_in(&self, folder: &Path) -> io::Result<()> {
+        let file = self.file_of_runs(folder);
+        let known = HashMap::<u64, (u64, u64)>::from_iter(file::read(&file)?);
+        let runs = self.runs.array_windows();
+        let runs = runs.map(|[last, run]| (run.number, (last.number, run.start.0 - 1)));
+        file::append(&file, &Vec::from_iter(runs.filter(|(run, _)| !known.contains_key(run))))?;
+        Ok(())
     }
 
-    /// Each run's number and last position, the latest first.
-    fn ends_of_runs(&self) -> impl Iterator<Item = (u64, u64)> {
-        self.runs
-            .iter()
-            .rev()
-            .scan(u64::MAX, |end, run| Some((run.number, std::mem::replace(end, run.start.0 - 1))))
+    pub(super) fn predecessors_in(&self, folders: &[PathBuf]) -> Predecessors {
+        // Without them, messages only come twice.
+        let runs = folders.iter().flat_map(|it| file::read(&self.file_of_runs(it)));
+        Predecessors(runs.flatten().collect())
+    }
+
+    fn file_of_runs(&self, folder: &Path) -> PathBuf {
+        self.ledger_file(folder).with_extension("runs")
+    }
+
+    /// The latest position up to a lost history's `ends` that this database has too.
+    pub(super) fn last_shared_of(
+        &self,
+        ends: &[(u64, u64)],
+        Predecessors(predecessors): &Predecessors,
+    ) -> Option<StreamPosition> {
+        let earlier = std::iter::successors(ends.last().copied(), |(run, until)| {
+            predecessors.get(run).map(|&(last, end)| (last, end.min(*until)))
+        });
+        // A damaged file could lead in a circle.
+        ends.iter().copied().chain(earlier.take(predecessors.len() + 1)).find_map(|(run, theirs)| {
+            let next = self.runs.get(self.runs.iter().rposition(|it| it.number == run)? + 1);
+            Some(StreamPosition(next.map_or(theirs, |next| theirs.min(next.start.0 - 1))))
+        })
     }
 }

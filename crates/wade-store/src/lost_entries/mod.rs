@@ -54,6 +54,9 @@ impl Store {
         let stored: Option<Option<u64>> =
             self.value("SELECT MAX(number) FROM ledger_entries", params![])?;
         let last_number = stored.flatten().max(known.last().map(|it| it.0)).unwrap_or(0);
+        if let Err(error) = self.note_runs_in(&folder) {
+            tracing::warn!("a restore could repeat to-device messages: {error}");
+        }
         let ledger = Ledger::new(folder, file, size, last_number);
         // A takeover must not wait for the disk.
         if let Err(error) = ledger.write(&missed, false) {

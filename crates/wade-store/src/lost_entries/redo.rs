@@ -7,6 +7,7 @@ use std::{
 
 use ruma::{DeviceId, MilliSecondsSinceUnixEpoch, UserId};
 
+use super::acknowledgements::Predecessors;
 use crate::{
     Batch, Precaution, Result, Store, Value,
     devices::TokenHash,
@@ -37,6 +38,7 @@ struct Redo<'a> {
     store: &'a Store,
     batch: &'a mut Batch,
     stored: Latest,
+    runs: Predecessors,
     deleted_files: Vec<String>,
 }
 
@@ -68,7 +70,8 @@ impl Store {
 
         let others = batch.entries.len();
         self.end_invites_spent_in(&lines, batch)?;
-        let mut redo = Redo { store: self, batch, stored, deleted_files: Vec::new() };
+        let runs = self.predecessors_in(folders);
+        let mut redo = Redo { store: self, batch, stored, runs, deleted_files: Vec::new() };
         for line @ (number, entry) in &lines {
             if let Entry::Deactivated(user) | Entry::Erased(user, true) = entry
                 && last[&entry.subject()] == *number
@@ -149,7 +152,7 @@ impl Redo<'_> {
     }
 
     fn apply(&mut self, (number, entry): &Line) -> Result<()> {
-        let Self { store, batch, stored, deleted_files } = self;
+        let Self { store, batch, stored, runs, deleted_files } = self;
         match entry {
             Entry::Created(_)
             | Entry::PasswordHash(_, None)
@@ -166,7 +169,7 @@ impl Redo<'_> {
                 }
             }
             &Entry::Received(ref user, ref device, ref ends, unsent_from) => {
-                if let Some(until) = store.last_shared_of(ends) {
+                if let Some(until) = store.last_shared_of(ends, runs) {
                     batch.remove_to_device(user, device, Received { unsent_from, ..until.into() });
                 }
             }
