@@ -191,6 +191,7 @@ async fn is_known(store: &Store, rooms: &[Room], user: &UserId, is_ours: bool) -
 /// The rooms that were lost with a disk, and in which somebody here could have redacted `user`.
 fn lost_rooms(store: &Store, user: &UserId, is_ours: bool) -> Result<Vec<OwnedRoomId>> {
     let (admins, mut joins) = (store.admins()?, store.lost_joins()?);
+    joins.retain(|join| !join.peers.is_empty());
     joins.retain(|join| if is_ours { join.user == user } else { admins.contains(&join.user) });
     Ok(joins.into_iter().map(|join| join.room).collect())
 }

@@ -58,6 +58,8 @@ pub(crate) enum Entry {
     /// An invite, a knock or the end of either, with the JSON of its `Outside`.
     Outside(OwnedUserId, OwnedRoomId, Membership, OwnedEventId, String),
     Peer(OwnedRoomId, OwnedServerName),
+    /// A type and a state key that one of our users has added to the state.
+    NewSlot(OwnedRoomId, String, String),
     RoomPurged(OwnedRoomId),
     /// By one of our users, whom earlier builds did not name.
     Redacted(OwnedRoomId, OwnedEventId, #[serde(default)] Option<OwnedUserId>),
@@ -104,6 +106,7 @@ impl Entry {
             Self::Membership(.., None) => return None,
             Self::Received(..) => return None,
             Self::Peer(room, peer) => format!("peer {room} {peer}"),
+            Self::NewSlot(room, kind, key) => format!("slot {room} {kind:?} {key}"),
             Self::RoomPurged(room) => format!("purge {room}"),
             Self::Redacted(_, event, _) => format!("redaction {event}"),
         })

@@ -23,6 +23,7 @@ const MAX_SEARCHED: usize = 10_000;
 /// An event that is dated this long after a loss is taken for news, once so much time has passed.
 const DOUBT_MS: u64 = 24 * 60 * 60 * 1000;
 /// What users see of a room, and what every client takes to be unset if its content is empty.
+/// These are emptied even if the ledger, which names all others, was lost too.
 const APPEARANCE: [&str; 5] = [
     "m.room.name",
     "m.room.topic",
@@ -36,26 +37,28 @@ impl Window<'_> {
     pub(super) fn never_filled(&self, now: Moment) -> Result<Vec<MadeUp>> {
         let (view, filter, mut empty) =
             (&self.viewer.view, &self.ask.filter.room.state, Vec::new());
-        let state = self.end.state;
+        let (state, mut emptied) = (self.end.state, BTreeSet::new());
         if self.ask.is_lost()
             && self.viewer.is_joined()
             && let Some(create) = state.event(view, StateEventType::RoomCreate)?
         {
-            for kind in APPEARANCE {
-                if allows_type(filter.types.as_deref(), &filter.not_types, kind)
-                    && matches!(view.lookup(state, Slot::new(kind, ""))?, Lookup::Absent)
+            let usual = APPEARANCE.map(|kind| (kind.to_owned(), String::new()));
+            for (kind, key) in view.store().lost_slots(view.id())?.into_iter().chain(usual) {
+                let slot = Slot::new(&kind, &key);
+                if allows_type(filter.types.as_deref(), &filter.not_types, &kind)
+                    && emptied.insert(slot)
+                    && matches!(view.lookup(state, slot)?, Lookup::Absent)
                 {
-                    empty.push(MadeUp::empty(kind, "", &create, now));
+                    empty.push(MadeUp::lost(&kind, &key, &create, now));
                 }
             }
         }
         if self.viewer.is_joined()
             && allows_type(filter.types.as_deref(), &filter.not_types, "m.room.member")
         {
-            let mut members = BTreeSet::new();
             for join in self.hidden_on_return(|it| Ok(it.membership() == Some(Membership::Join)))? {
                 let slot = Slot::member(join.sender());
-                if members.insert(slot) && matches!(view.lookup(state, slot)?, Lookup::Absent) {
+                if emptied.insert(slot) && matches!(view.lookup(state, slot)?, Lookup::Absent) {
                     empty.push(MadeUp::emptied(&join, now));
                 }
             }

@@ -4,10 +4,10 @@
 
 use std::sync::Arc;
 
-use ruma::{EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, api::Direction};
+use ruma::{EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, api::Direction, serde::{Base64, base64::UrlSafe}};
 use serde::Serialize;
 use serde_json::{Value, json};
-use wade_graph::{Event, Membership, RoomState};
+use wade_graph::{Event, Membership, RoomState, Slot};
 use wade_store::{
     Moment,
     rooms::{Display, Verdict},
@@ -17,6 +17,7 @@ use crate::{LogIndex, Result, View};
 
 const REDACTION: &str = "$withdrawn-";
 const EMPTIED: &str = "$emptied-";
+const MEMBER: &str = "m.room.member";
 /// In `unsigned`, for a client that does read notices.
 const FLAG: &str = "org.riverbendcommons.made_up";
 const REASON: &str = "The room's rules did not allow this event";
@@ -39,19 +40,29 @@ impl MadeUp {
     /// Takes the place of `last`, whose slot of the state is now empty.
     pub fn emptied(last: &Event, now: Moment) -> Self {
         let Some(member) = last.target() else {
-            return Self::empty(last.type_name(), last.state_key().unwrap_or_default(), last, now);
+            let (kind, state_key) = (last.type_name(), last.state_key().unwrap_or_default());
+            return Self::without_content(kind, state_key, base(EMPTIED, last, now), last, now);
         };
-        let mut event = base(EMPTIED, last, now);
-        (event["type"], event["state_key"]) = (json!(last.type_name()), json!(member));
+        Self::leave(member.as_str(), base(EMPTIED, last, now))
+    }
+
+    /// For a slot whose events were lost with a disk. The room's `create` event lends its sender.
+    pub fn lost(kind: &str, state_key: &str, create: &Event, now: Moment) -> Self {
+        let slot = Base64::<UrlSafe, _>::new(Slot::new(kind, state_key).0);
+        let event = base(&format!("{EMPTIED}{slot}-"), create, now);
+        match kind {
+            MEMBER => Self::leave(state_key, event),
+            _ => Self::without_content(kind, state_key, event, create, now),
+        }
+    }
+
+    fn leave(member: &str, mut event: Value) -> Self {
+        (event["type"], event["state_key"]) = (json!(MEMBER), json!(member));
         (event["sender"], event["content"]) = (json!(member), json!({ "membership": "leave" }));
         Self(event)
     }
 
-    /// For a slot that is empty. Its sender is that of `like`, and its ID is made from that one's.
-    pub fn empty(kind: &str, state_key: &str, like: &Event, now: Moment) -> Self {
-        let prefix =
-            if like.type_name() == kind { EMPTIED.into() } else { format!("{EMPTIED}{kind}-") };
-        let mut event = base(&prefix, like, now);
+    fn without_content(kind: &str, state_key: &str, mut event: Value, like: &Event, now: Moment) -> Self {
         (event["type"], event["state_key"]) = (json!(kind), json!(state_key));
         // Typed clients take an event without its required fields only if it is redacted.
         let Self(mut because) = Self::redaction(like, LogIndex::MIN, now);

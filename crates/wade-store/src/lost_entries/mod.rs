@@ -5,6 +5,7 @@ mod names_and_rooms;
 mod owed_redactions;
 mod redo;
 mod removals;
+mod slots;
 mod spent_invites;
 #[cfg(test)]
 mod tests;

@@ -2,14 +2,16 @@
 
 use std::{collections::BTreeMap, fs};
 
-use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId};
+use ruma::{EventId, OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId};
 use wade_graph::Membership;
 
 use crate::{
     Batch, Result, Store,
+    change_index::Kind,
     ledger::{Ledger, Line, file},
     ledger_entry::Entry,
-    value::params,
+    rooms::Outside,
+    value::{Packed, params},
 };
 
 /// Of the peers that have been noted for a room, the latest are asked.
@@ -20,6 +22,7 @@ pub struct LostJoin {
     pub user: OwnedUserId,
     pub room: OwnedRoomId,
     pub id: OwnedEventId,
+    /// Empty if no other server is known to have been in the room.
     pub peers: Vec<OwnedServerName>,
 }
 
@@ -81,13 +84,40 @@ impl Store {
         }
         let mut lost = Vec::new();
         for ((user, room), join) in joins {
-            if let Some((id, peers)) = join.zip(peers.get(&room).cloned())
+            if let Some(id) = join
                 && self.membership(&user, &room)?.is_none_or(|it| it.membership != Membership::Join)
             {
+                let peers = peers.get(&room).cloned().unwrap_or_default();
                 lost.push(LostJoin { user, room, id, peers });
             }
         }
         Ok(lost)
+    }
+
+    /// Has the clients of `user` hear that their lost join does not count. They get the membership of the
+    /// restored copy again, or `exit` if that had none. The ledger is not told, since a newer backup may have the join.
+    pub fn take_back_lost_join(
+        &self,
+        user: &UserId,
+        room: &RoomId,
+        (exit, outside): (&EventId, Outside),
+    ) -> Result<()> {
+        let (mut batch, restored) = (Batch::default(), self.position_of_last_restore()?);
+        match self.membership(user, room)? {
+            None if self.account(user)?.is_some() => batch.push_at_position(
+                "INSERT INTO memberships VALUES (?1, ?2, ?3, ?4, ?5, NULL, ?6, NULL, NULL, NULL)
+                 ON CONFLICT DO NOTHING",
+                params![user, room, Packed(Membership::Leave), exit, outside],
+            ),
+            Some(it) if it.membership != Membership::Join && Some(it.position) < restored => {
+                let sql = "UPDATE memberships SET position = ?4
+                           WHERE user_id = ?1 AND room_id = ?2 AND position = ?3";
+                batch.push_at_position(sql, params![user, room, it.position]);
+            }
+            _ => return Ok(()),
+        }
+        batch.touch(user, Kind::Memberships);
+        self.commit_blocking(batch).map(drop)
     }
 
     /// The servers that have come into each room since the last copy to be restored was made, latest first.

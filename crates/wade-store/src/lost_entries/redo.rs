@@ -162,6 +162,7 @@ impl Redo<'_> {
             | Entry::Peer(..)
             | Entry::RoomPurged(_)
             | Entry::Redacted(..) => {}
+            Entry::NewSlot(room, kind, key) => batch.add_lost_slot(room, kind, key),
             Entry::Outside(user, room, membership, event, json) => {
                 if let Ok(outside) = serde_json::from_str(json) {
                     batch.set_outside_membership(user, room, *membership, event, outside);

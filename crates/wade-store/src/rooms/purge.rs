@@ -32,6 +32,7 @@ const BY_ID: &[&str] = &[
     "DELETE FROM held_invites WHERE room_id = ?1",
     "DELETE FROM unannounced_profiles WHERE room_id = ?1",
     "DELETE FROM former_aliases WHERE room_id = ?1",
+    "DELETE FROM lost_slots WHERE room_id = ?1",
     "DELETE FROM memberships WHERE room_id = ?1 AND outside IS NULL",
     "DELETE FROM network_rooms WHERE room_id = ?1",
     "DELETE FROM notice_rooms WHERE room_id = ?1",

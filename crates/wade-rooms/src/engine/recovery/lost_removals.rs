@@ -1,7 +1,7 @@
-//! Redactions and exits whose events were lost with a disk, and of which the ledger knows.
+//! Redactions, exits and state whose events were lost with a disk, and of which the ledger knows.
 
 use ruma::{OwnedEventId, UserId};
-use wade_graph::{AuthEvents, Draft, Event, Graph, Membership, Slot, Unauthorized};
+use wade_graph::{AuthEvents, Draft, Event, Graph, Membership, RoomState, Slot, Unauthorized};
 use wade_store::LostExit;
 
 use crate::{Outside, Result, engine::Engine, redactions::is_by_same_server};
@@ -14,6 +14,16 @@ impl Engine {
             && (is_by_same_server(event, &*self.buffer.event(target)?) || self.may_redact(event)?)
         {
             self.buffer.batch.note_redaction(event.room_id(), id, event.sender());
+        }
+        Ok(())
+    }
+
+    /// Notes it in the ledger if `event`, which we have just signed, fills a slot that `before` may lack.
+    pub(crate) fn note_if_new_slot(&mut self, event: &Event, before: RoomState) -> Result<()> {
+        if let Some((slot, state_key)) = event.slot().zip(event.state_key())
+            && before.known().get(&self.buffer, slot)?.is_none()
+        {
+            self.buffer.batch.note_new_slot(event.room_id(), event.type_name(), state_key);
         }
         Ok(())
     }

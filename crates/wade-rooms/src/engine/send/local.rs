@@ -335,6 +335,7 @@ impl Engine {
         self.record_sent(&event, basis.state)?;
         self.record_own_act(&event);
         self.note_if_redaction(&event)?;
+        self.note_if_new_slot(&event, basis.state)?;
         self.push_out(&event)?;
         self.announce()?;
         Ok(event)

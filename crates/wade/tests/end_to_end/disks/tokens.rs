@@ -276,7 +276,7 @@ async fn a_client_that_was_told_of_partial_state_in_the_lost_time_is_told_that_i
 }
 
 /// Whether Ada is told that a slot is empty, which she filled only in the lost time.
-async fn is_emptied(kind: &str) -> bool {
+async fn is_emptied(kind: &str, go_back: impl AsyncFn(&Path, &mut Server)) -> bool {
     let world = World::new();
     let mut server = world.wade().await;
     let ada = server.user("ada").await;
@@ -284,23 +284,55 @@ async fn is_emptied(kind: &str) -> bool {
     let copy = copy_disk(&world, &mut server).await;
     ada.set_state(&room, kind, json!({ "topic": "Lost" })).await;
     let token = ada.token_now().await;
-    go_back_to(&copy, &mut server).await;
+    go_back(&copy, server.set("federation.restored_wait_s", 0)).await;
 
-    let sync = ada.sync(Some(&token)).await;
-    let state = sync["rooms"]["join"][&room]["state"]["events"].as_array().unwrap();
+    let has_room = |sync: &Value| sync["rooms"]["join"][&room]["state"]["events"].as_array().cloned();
+    let state = ada.sync_until(Some(&token), has_room).await;
     state.iter().any(|event| event["type"] == kind && event["content"] == json!({}))
 }
 
 #[tokio::test]
 async fn a_topic_that_was_lost_for_good_is_taken_from_the_client() {
-    assert!(is_emptied("m.room.topic").await);
+    assert!(is_emptied("m.room.topic", go_back_to).await);
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a client keeps state that no server knows any more")]
 async fn state_of_a_type_that_no_server_knows_of_any_more_is_taken_from_the_client() {
-    let is_emptied = is_emptied("org.example.widget").await;
-    assert!(is_emptied, "known issue: a client keeps state that no server knows any more");
+    assert!(is_emptied("org.example.widget", put_data_back).await);
+}
+
+#[tokio::test]
+async fn joins_that_were_lost_for_good_are_taken_from_the_clients() {
+    let world = World::new();
+    let mut server = world.wade().await;
+    let (ada, bob) = tokio::join!(server.user("ada"), server.user("bob"));
+    let (kept, visited, invited) =
+        tokio::join!(ada.create_public_room(), ada.create_public_room(), ada.create_public_room());
+    bob.join(&visited, server.name()).await;
+    bob.leave(&visited).await;
+    ada.act(&invited, "invite", &bob).await.ok();
+    let copy = copy_disk(&world, &mut server).await;
+    for room in [&kept, &visited, &invited] {
+        bob.join(room, server.name()).await;
+    }
+    let lost = bob.create_public_room().await;
+    let (adas_token, bobs_token) = (ada.token_now().await, bob.token_now().await);
+    put_data_back(&copy, server.set("federation.restored_wait_s", 0)).await;
+
+    let sync = bob.sync(Some(&bobs_token)).await;
+    for (section, room) in [("leave", &kept), ("leave", &visited), ("leave", &lost), ("invite", &invited)] {
+        assert!(sync["rooms"][section][room].is_object(), "{room}: {sync}");
+    }
+    let has_room = |sync: &Value| sync["rooms"]["join"][&kept]["state"]["events"].as_array().cloned();
+    let state = ada.sync_until(Some(&adas_token), has_room).await;
+    let bobs = state.iter().find(|event| event["state_key"] == *bob.id);
+    assert_eq!(bobs.map(|event| &event["content"]["membership"]), Some(&json!("leave")));
+
+    server.crash_and_restart().await;
+    let next = bob.sync(sync["next_batch"].as_str()).await;
+    assert!(next["rooms"]["leave"][&lost].is_null() && next["rooms"]["invite"][&invited].is_null());
+    bob.join(&kept, server.name()).await;
+    ada.sees(&kept, &bob.say(&kept, "Back").await).await;
 }
 
 #[tokio::test]
