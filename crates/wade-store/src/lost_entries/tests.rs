@@ -301,3 +301,23 @@ fn an_acknowledgement_takes_no_message_of_another_history() {
     acknowledge(process.start(&backup), None);
     assert_eq!(inbox(process.start(&disk)), ["in one"]);
 }
+
+#[test]
+fn an_acknowledgement_counts_however_many_starts_ago_the_copy_was_made() {
+    let (mut process, disk, backup) = backed_up(|batch| {
+        log_in(batch, "PHONE", 1);
+        send_to_phone(batch, "received");
+    });
+    (0..40).for_each(|_| process.commit(&disk, |batch| batch.set_exempt(ada(), true)));
+    acknowledge(process.start(&disk), None);
+    assert_eq!(inbox(process.start(&backup)), [""; 0]);
+}
+
+#[test]
+fn a_redaction_that_an_earlier_build_noted_without_its_sender_is_read() {
+    let (process, _, backup) = backed_up(|_| {});
+    let (store, folders) = (process.start(&backup), [process.ledger.path().to_owned()]);
+    fs::write(store.ledger_file(&folders[0]), r#"[9,{"Redacted":["!a:a.test","$b"]}]"#).unwrap();
+    let lost = store.lost_removals(&folders).unwrap().redacted;
+    assert_eq!(lost[room_id!("!a:a.test")][0].target, "$b");
+}

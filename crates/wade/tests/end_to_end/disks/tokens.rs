@@ -1,13 +1,13 @@
 //! A client whose token was lost with a disk carries on (ruling 15).
 
-use std::time::{Duration, SystemTime};
+use std::{path::Path, time::{Duration, SystemTime}};
 
 use ruma::MilliSecondsSinceUnixEpoch;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 use wade_graph::{Citations, Draft, RoomVersion, Verified};
 
-use super::{copy_disk, go_back_to};
+use super::{copy_disk, go_back_to, put_data_back};
 use crate::{
     harness::{Gate, Puppet, Server, User, World, escape, eventually, texts},
     joining::{converge, pdu, push},
@@ -275,6 +275,14 @@ async fn a_client_that_was_told_of_partial_state_in_the_lost_time_is_told_that_i
     assert_eq!(flag(&sync), false);
 }
 
+/// The state that the holder of a lost `token` is given, once the room has caught up.
+async fn state_after(user: &User, token: &str, room: &str) -> Vec<Value> {
+    let state = async || {
+        user.sync(Some(token)).await["rooms"]["join"][room]["state"]["events"].as_array().cloned()
+    };
+    eventually("the room is given", state).await
+}
+
 /// Whether Ada is told that a slot is empty, which she filled only in the lost time.
 async fn is_emptied(kind: &str, go_back: impl AsyncFn(&Path, &mut Server)) -> bool {
     let world = World::new();
@@ -286,8 +294,7 @@ async fn is_emptied(kind: &str, go_back: impl AsyncFn(&Path, &mut Server)) -> bo
     let token = ada.token_now().await;
     go_back(&copy, server.set("federation.restored_wait_s", 0)).await;
 
-    let has_room = |sync: &Value| sync["rooms"]["join"][&room]["state"]["events"].as_array().cloned();
-    let state = ada.sync_until(Some(&token), has_room).await;
+    let state = state_after(&ada, &token, &room).await;
     state.iter().any(|event| event["type"] == kind && event["content"] == json!({}))
 }
 
@@ -323,8 +330,7 @@ async fn joins_that_were_lost_for_good_are_taken_from_the_clients() {
     for (section, room) in [("leave", &kept), ("leave", &visited), ("leave", &lost), ("invite", &invited)] {
         assert!(sync["rooms"][section][room].is_object(), "{room}: {sync}");
     }
-    let has_room = |sync: &Value| sync["rooms"]["join"][&kept]["state"]["events"].as_array().cloned();
-    let state = ada.sync_until(Some(&adas_token), has_room).await;
+    let state = state_after(&ada, &adas_token, &kept).await;
     let bobs = state.iter().find(|event| event["state_key"] == *bob.id);
     assert_eq!(bobs.map(|event| &event["content"]["membership"]), Some(&json!("leave")));
 
