@@ -38,11 +38,17 @@ const END_OPEN_TRANSACTIONS: &str = "
 /// The name of a replica that could take over without the commit. Those that only take a backup, and
 /// logical subscribers, are never promoted. The view is slow, so it is read only if it has a row.
 /// A replica that is not connected is known by its slot.
+///
+/// Tools open such connections just to ask a question. A role that may not see whether a connection
+/// streams goes by its slot or its name, since a replica gives itself one.
 const ASYNCHRONOUS_REPLICA: &str = "
     SELECT application_name FROM pg_stat_activity
     WHERE current_setting('synchronous_standby_names') = ''
       AND EXISTS (SELECT FROM pg_stat_get_wal_senders())
-      AND pid IN (SELECT pid FROM pg_stat_get_wal_senders())
+      AND pid IN (
+        SELECT sender.pid FROM pg_stat_get_wal_senders() AS sender
+        WHERE COALESCE(sender.state NOT IN ('startup', 'backup'), application_name <> ''
+            OR sender.pid IN (SELECT active_pid FROM pg_get_replication_slots())))
       AND datid IS NULL AND application_name !~ 'backup|receivewal|receive_wal'
     UNION ALL SELECT slot_name::text FROM pg_get_replication_slots()
     WHERE current_setting('synchronous_standby_names') = ''

@@ -1,8 +1,10 @@
 //! One process, whose database is away, unsafe to reach, or given something hard to keep.
 
+use std::process::{Command, Stdio};
+
 use rand::distr::{Alphanumeric, SampleString};
 use serde_json::json;
-use wade_lab_postgres::Cluster;
+use wade_lab_postgres::{Cluster, find_programs};
 
 use super::{
     proxy::{Fault, Proxy},
@@ -176,4 +178,33 @@ async fn a_connection_that_was_closed_between_two_renewals_fails_neither() {
     }
     // Once in a while it is closed in the middle of a renewal.
     assert!(server.log().matches("cannot renew").count() < TIMES - 1);
+}
+
+/// Barman opens one without a name for each check. Wade's role may or may not see what it does.
+#[tokio::test]
+async fn a_replication_connection_that_streams_nothing_is_not_taken_for_a_replica() {
+    let cluster = Cluster::new().unwrap();
+    let url = cluster.new_schema().unwrap();
+    let ordinary = "CREATE ROLE ordinary LOGIN PASSWORD 'secret'; CREATE SCHEMA AUTHORIZATION ordinary";
+    cluster.sql(&url, ordinary).unwrap();
+    let ordinary = format!("postgres://ordinary:secret@{}/postgres", cluster.address());
+    let schema = || cluster.new_schema().unwrap();
+    for (servers_url, name) in [(ordinary, ""), (schema(), ""), (schema(), "monitor")] {
+        let mut server = Server::new(&World::on_sqlite());
+        server.set("storage.url", servers_url).start().await;
+        let ada = server.user("ada").await;
+        let room = ada.create_public_room().await;
+
+        let mut tool = Command::new(find_programs().unwrap().join("psql"));
+        tool.arg(format!("{url}&replication=true&application_name={name}"));
+        let mut tool = tool.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+        let senders = "SELECT COUNT(*) FROM pg_stat_replication";
+        let has = async |count| (cluster.sql(&url, senders).unwrap().trim() == count).then_some(());
+        eventually("the tool has connected", async || has("1").await).await;
+
+        ada.say(&room, "Saved").await;
+        drop(tool.stdin.take());
+        assert!(tool.wait().unwrap().success());
+        eventually("the tool has gone", async || has("0").await).await;
+    }
 }
