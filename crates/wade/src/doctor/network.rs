@@ -10,8 +10,8 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use http::{Request, header::DATE};
 use ruma::{
-    MilliSecondsSinceUnixEpoch, ServerName,
-    api::federation::discovery::{get_remote_server_keys, get_server_keys, get_server_version},
+    MilliSecondsSinceUnixEpoch, OwnedServerSigningKeyId, ServerName,
+    api::federation::discovery::{get_remote_server_keys_batch::{self, v2::QueryCriteria}, get_server_keys, get_server_version},
 };
 use serde_json::Value;
 use wade_graph::Identity;
@@ -173,10 +173,14 @@ impl<'a> Network<'a> {
         }
     }
 
-    /// Any homeserver will fetch a key for whoever asks, though it may answer from its cache.
+    /// Any homeserver will fetch a key for whoever asks, though it may answer from its cache. Synapse
+    /// fetches only a key that is asked for by its ID.
     pub(super) async fn seen_by(&self, other: &ServerName) -> Finding {
-        let (name, now) = (self.settings.server_name.clone(), MilliSecondsSinceUnixEpoch::now());
-        let request = get_remote_server_keys::v2::Request::new(name, now);
+        let mut criteria = QueryCriteria::new();
+        criteria.minimum_valid_until_ts = Some(MilliSecondsSinceUnixEpoch::now());
+        let keys = self.published_key_ids().await.into_iter().map(|id| (id, criteria.clone()));
+        let query = [(self.settings.server_name.clone(), keys.collect())];
+        let request = get_remote_server_keys_batch::v2::Request::new(query.into());
         match self.transport.send_within(other, request, Limits::up_to(1 << 20)).await {
             Ok(answer) if answer.server_keys.iter().any(|it| self.is_our_key(it.json().get())) => {
                 Finding::fine(format!("{other} has fetched this server's key"))
@@ -188,6 +192,14 @@ impl<'a> Network<'a> {
             ),
             Err(error) => unasked(other, &error),
         }
+    }
+
+    /// They come from the running server, since whoever runs this may not read the key file.
+    async fn published_key_ids(&self) -> Vec<OwnedServerSigningKeyId> {
+        let (name, request) = (&self.settings.server_name, get_server_keys::v2::Request::new());
+        let answer = self.transport.send_within(name, request, LIMITS).await.ok();
+        let published = answer.and_then(|answer| answer.server_key.deserialize().ok());
+        published.into_iter().flat_map(|it| it.verify_keys.into_keys()).collect()
     }
 
     fn is_our_key(&self, document: &str) -> bool {

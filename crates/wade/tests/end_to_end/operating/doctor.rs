@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeMap, fs};
 
-use axum::Router;
+use axum::{Json, Router};
+use serde_json::{Value, json};
 use tokio::process::Command;
 
 use crate::harness::{Port, Server, World};
@@ -91,4 +92,22 @@ async fn a_name_that_leads_to_an_earlier_server_is_noticed() {
     server.set("server_name", earlier.name()).start().await;
 
     Findings::of(&server, earlier.name()).await.has("FAIL", "peers", "another key");
+}
+
+/// Without a key's ID, Synapse answers from its cache alone.
+#[tokio::test]
+async fn a_new_server_is_seen_by_a_peer_that_fetches_only_the_keys_that_are_named() {
+    let world = World::new();
+    let server = world.wade().await;
+    let (name, key) = (server.name().to_owned(), server.identity().key_id());
+    let query = async move |body: String| {
+        let body: Value = serde_json::from_str(&body).unwrap_or_default();
+        let is_named = body["server_keys"][&name][&key].is_object();
+        let fetched = json!({ "server_name": name, "verify_keys": { key: {} } });
+        Json(json!({ "server_keys": Vec::from_iter(is_named.then_some(fetched)) }))
+    };
+
+    let findings = Findings::of(&server, &world.site(Router::new().fallback(query)).await).await;
+
+    findings.has("ok", "from outside", "has fetched");
 }
