@@ -71,7 +71,8 @@ async fn describe(rooms: &Rooms, (id, report): (u64, Report)) -> Result<Value> {
     let (mut event, mut details) = (None, None);
     if let Some((room, id)) = room_id.as_ref().and_then(|id| rooms.get(id)).zip(event_id.clone()) {
         details = room.read(Details::of).await?;
-        event = room.read(move |view| view.find(&id)?.map(|it| view.shown(it)).transpose()).await?;
+        // As it was sent, until it is erased. Or its author could blank the report with a redaction.
+        event = room.read(move |view| view.find(&id)).await?;
     }
     Ok(json!({
         "id": id,
@@ -83,6 +84,6 @@ async fn describe(rooms: &Rooms, (id, report): (u64, Report)) -> Result<Value> {
         "canonical_alias": details.as_ref().map(|it| &it.canonical_alias),
         "event_id": event_id,
         "sender": user_id,
-        "event_json": event.map(|shown| shown.event.to_object()),
+        "event_json": event.map(|event| event.to_object()),
     }))
 }

@@ -23,3 +23,19 @@ async fn reports_are_shown_with_what_was_said_and_cannot_steer_the_terminal() {
     let list = wade(&home, "reports list").await;
     assert!(!list.contains("Spam") && list.contains("Rude"), "{list}");
 }
+
+#[tokio::test]
+async fn an_author_cannot_blank_a_report_by_redacting_the_message() {
+    let home = World::new().wade().await;
+    let (ada, eve) = tokio::join!(home.user("ada"), home.user("eve"));
+    let room = ada.create_public_room().await;
+    eve.join(&room, home.name()).await;
+    let abuse = eve.say(&room, "You fool").await;
+    ada.post(&format!("/rooms/{room}/report/{abuse}"), json!({ "reason": "Rude" })).await.ok();
+
+    eve.put(&format!("/rooms/{room}/redact/{abuse}/1"), json!({})).await.ok();
+
+    assert_eq!(ada.event(&room, &abuse).await.ok()["content"], json!({}));
+    let list = wade(&home, "reports list").await;
+    assert!(list.contains("You fool"), "{list}");
+}
