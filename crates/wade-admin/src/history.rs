@@ -7,7 +7,6 @@ use ruma::api::Direction;
 use tokio::time::{Instant, sleep, timeout};
 use wade_federation::{Backfill, Remote};
 use wade_rooms::{Display, HistoryIndex, Lag, LogEntry, LogIndex, Result, Room, View};
-use wade_store::rooms::SpoolKey;
 use wade_tasks::{joined, spawn};
 
 /// Between two pages, other readers get a turn.
@@ -50,12 +49,12 @@ pub(crate) fn once_current(
 
 async fn is_behind(room: &Room) -> Result<bool> {
     let lag = room.lag().clone();
-    room.read(move |view| Ok(view.status().catching_up.is_some() || has_backlog(view, &lag)?)).await
+    room.read(move |view| is_catching_up(view, &lag)).await
 }
 
-pub(crate) fn has_backlog(view: &View, lag: &Lag) -> Result<bool> {
-    let spooled = view.store().spooled(view.number(), SpoolKey::default(), u64::MAX, 1)?;
-    Ok(lag.lasts_until().is_some() || !spooled.is_empty())
+/// Whether the room has lost events, or is taking in a backlog.
+pub(crate) fn is_catching_up(view: &View, lag: &Lag) -> Result<bool> {
+    Ok(view.status().catching_up.is_some() || lag.has_backlog(view)?)
 }
 
 /// Fetches what nobody has scrolled to. Says whether all of the room is here now.

@@ -10,6 +10,9 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use wade_store::rooms::SpoolKey;
+
+use crate::{Result, View};
 
 /// A server that keeps up takes this many events in a tenth of the time.
 const LARGE_BATCH: u64 = 50;
@@ -56,6 +59,12 @@ impl Lag {
     /// Until when the room counts as behind, if it does.
     pub fn lasts_until(&self) -> Option<Instant> {
         self.at(Instant::now()).map(|behind| behind.end)
+    }
+
+    /// Whether the room of `view` is behind, or has events that wait on disk.
+    pub fn has_backlog(&self, view: &View) -> Result<bool> {
+        let spooled = || view.store().spooled(view.number(), SpoolKey::default(), u64::MAX, 1);
+        Ok(self.lasts_until().is_some() || !spooled()?.is_empty())
     }
 
     /// Whether the room is behind, and not for longer than one backlog would explain.

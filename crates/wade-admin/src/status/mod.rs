@@ -19,7 +19,7 @@ use wade_store::Store;
 
 pub use self::activity::Activity;
 use self::{activity::Plots, peers::Peers, rooms::RoomLine};
-use crate::admin::Admin;
+use crate::{admin::Admin, history};
 
 /// Looks at the server's parts, and changes none of them.
 pub struct Monitor {
@@ -62,12 +62,17 @@ impl Monitor {
     pub async fn update_metrics(&self) {
         let statuses = Vec::from_iter(self.rooms.all().iter().map(|room| room.status()));
         let partial = statuses.iter().filter(|status| status.state.is_partial()).count();
-        let catching_up = statuses.iter().filter(|status| status.catching_up.is_some()).count();
+        let rooms = self.rooms.all();
+        let count = move |_: &Store| -> wade_rooms::Result<usize> {
+            rooms.iter().map(|it| history::is_catching_up(&it.view(), it.lag()).map(usize::from)).sum()
+        };
         let pending: usize = statuses.iter().map(|status| status.pending).sum();
         let peers = Peers::of(self.reports.peers().await);
         gauge!("wade_rooms", "state" => "partial").set(partial as f64);
         gauge!("wade_rooms", "state" => "full").set((statuses.len() - partial) as f64);
-        gauge!("wade_rooms_catching_up").set(catching_up as f64);
+        if let Ok(catching_up) = self.store.read(count).await {
+            gauge!("wade_rooms_catching_up").set(catching_up as f64);
+        }
         gauge!("wade_pending_events").set(pending as f64);
         gauge!("wade_peers").set(peers.count as f64);
         gauge!("wade_peers_failing").set(peers.failing as f64);

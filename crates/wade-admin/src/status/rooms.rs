@@ -10,7 +10,7 @@ use wade_graph::Prefix;
 use wade_rooms::{Lag, Result, Room, View};
 
 use super::resync::Resync;
-use crate::history::has_backlog;
+use crate::history::is_catching_up;
 
 /// The page asks every second, and a server may be in thousands of rooms.
 const LISTED: usize = 100;
@@ -21,8 +21,10 @@ pub(super) struct RoomLine {
     room_id: OwnedRoomId,
     name: Option<String>,
     is_partial: bool,
-    /// It has lost events, and signs none until it has them again.
+    /// It has lost events, or is taking in a backlog.
     is_catching_up: bool,
+    /// It signs none until it has them again.
+    has_lost_events: bool,
     /// How far back the backlog that it is taking in still reaches.
     backlog_s: Option<u64>,
     /// While it is partial, those that have arrived so far.
@@ -71,7 +73,8 @@ impl RoomLine {
             room_id: view.id().to_owned(),
             name: name(view)?,
             is_partial: status.state.is_partial(),
-            is_catching_up: status.catching_up.is_some(),
+            is_catching_up: is_catching_up(view, lag)?,
+            has_lost_events: status.catching_up.is_some(),
             backlog_s: backlog(view, lag)?.map(|left| left.as_secs()),
             members: members(view)?,
             local_members: status.local_members,
@@ -105,7 +108,7 @@ impl Corrections {
 }
 
 fn backlog(view: &View, lag: &Lag) -> Result<Option<Duration>> {
-    has_backlog(view, lag)?.then(|| view.age_of_oldest_head()).transpose()
+    lag.has_backlog(view)?.then(|| view.age_of_oldest_head()).transpose()
 }
 
 fn members(view: &View) -> Result<u32> {

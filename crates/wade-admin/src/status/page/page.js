@@ -93,7 +93,7 @@ function resyncRow({ download, sources, waiting_for, running_for_s, last_failure
 }
 
 function badge(room) {
-  if (room.is_catching_up) return make("span.badge.bad", "catching up, and not sending");
+  if (room.has_lost_events) return make("span.badge.bad", "catching up, and not sending");
   if (room.is_partial) return make("span.badge.partial", "partial");
   if (room.backlog_s) return make("span.badge.partial", `${duration(room.backlog_s)} behind`);
   return room.local_members ? make("span.badge.good", "full") : make("span.badge.quiet", "left");

@@ -260,4 +260,6 @@ async fn the_status_says_how_far_behind_a_room_is_only_while_it_has_a_backlog() 
     }
 
     assert!(backlog().await >= Some(3600));
+    let status = operator.get("/_wade/admin/v1/status").await.ok();
+    assert_eq!(status["rooms"][0]["is_catching_up"], true);
 }
