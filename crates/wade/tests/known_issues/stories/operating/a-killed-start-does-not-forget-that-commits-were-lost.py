@@ -1,5 +1,5 @@
-"""Bob mutes Alice after a dump, which no ledger notes. The database goes back to that, and the start that finds the loss is killed as it notes it.
-After the next, no room may sign before it has caught up. HOW=restored kills `wade restored` instead. CONTROL=1 kills later."""
+"""After a dump Bob mutes Alice in some rooms, which no ledger notes, and bans her from others. The database goes back to that, and the start that finds the loss is killed as it notes it.
+After the next, no room may sign before it has caught up, and the bans must hold at once. HOW=restored kills `wade restored` instead. CONTROL=1 kills later."""
 
 import asyncio
 import collections
@@ -24,7 +24,8 @@ async def story(world):
         away = await world.server("wade.away.test", top=NO_RATE_LIMITS)
         alice, bob = await home.user("alice"), await away.user("bob")
         rooms = [await bob.create_room("public_chat") for _ in range(ROOMS)]
-        for room in rooms:
+        banned = [await bob.create_room("public_chat") for _ in range(ROOMS)]
+        for room in rooms + banned:
             succeeded(await alice.try_join(room, away.name), "a join")
             await alice.state(room)
         database.dump()
@@ -32,10 +33,16 @@ async def story(world):
             levels = f"/rooms/{escape(room)}/state/m.room.power_levels/"
             content = (await bob.state(room))[LEVELS]["content"]
             await bob.must("PUT", levels, {**content, "events_default": 50})
+        for room in banned:
+            await bob.must("POST", f"/rooms/{escape(room)}/ban", {"user_id": alice.id})
 
         async def is_muted():
             return all([(await alice.state(room))[LEVELS]["content"].get("events_default") == 50 for room in rooms])
         need(await until(is_muted, 30), "the mutes did not arrive")
+
+        async def is_out():
+            return set(await alice.rooms()) == set(rooms)
+        need(await until(is_out, 30), "the bans did not arrive")
         await home.stop()
         database.restore()
         away.process.send_signal(signal.SIGSTOP)
@@ -58,6 +65,9 @@ async def story(world):
         statuses = collections.Counter(it.status for it in sends)
         need(set(statuses) <= {200, 503}, f"the sends got {statuses}")
         expect(not statuses[200], f"the server had noted the loss, yet signed a muted user's message in {statuses[200]} of {ROOMS} rooms before catching up")
+        sends = await asyncio.gather(*(alice.call(*alice.message(room, "though banned")) for room in banned))
+        statuses = collections.Counter(it.status for it in sends)
+        expect(set(statuses) == {403}, f"a banned user's sends got {dict(statuses)}")
 
 
 run(story)
