@@ -22,5 +22,6 @@ pub use self::{
     config::Locations,
     error::{Error, Result},
     report::Report,
+    rooms::UnfitRooms,
     synapse::{Purpose, Synapse, Target},
 };

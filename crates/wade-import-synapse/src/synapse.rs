@@ -9,7 +9,7 @@ use wade_store::{Batch, Limits, Store, StreamPosition};
 use crate::{
     Error, Locations, Result,
     config::{Config, DatabaseLocation},
-    rooms,
+    rooms::{self, UnfitRooms},
     source::Source,
     steps::Steps,
     tables::{self, MediaTarget},
@@ -61,13 +61,14 @@ pub struct Synapse {
     config: Config,
     source: Source,
     purpose: Purpose,
+    unfit_rooms: UnfitRooms,
 }
 
 impl Synapse {
     /// Refuses one that is running, or whose schema we do not know.
-    pub fn open(locations: &Locations, purpose: Purpose) -> Result<Self> {
+    pub fn open(locations: &Locations, purpose: Purpose, unfit_rooms: UnfitRooms) -> Result<Self> {
         let config = Config::read(locations)?;
-        let synapse = Self { source: Source::open(&config.database)?, config, purpose };
+        let synapse = Self { source: Source::open(&config.database)?, config, purpose, unfit_rooms };
         synapse.check_stopped()?;
         let version = synapse.source.number("SELECT version FROM schema_version")?;
         if !SCHEMAS.contains(&version) {
@@ -82,6 +83,7 @@ impl Synapse {
                 SCHEMAS.end()
             )));
         }
+        rooms::check_all(&synapse.source, unfit_rooms)?;
         Ok(synapse)
     }
 
@@ -129,7 +131,7 @@ impl Synapse {
         let steps = Steps::new(&self.config, &self.source, store);
         let folder: Option<&Path> = (self.purpose == Purpose::Move).then_some(&target.media.folder);
         tables::before_rooms(steps)?;
-        rooms::copy(steps, identity)?;
+        rooms::copy(steps, identity, self.unfit_rooms)?;
         tables::after_rooms(steps, MediaTarget { folder, cache_bytes: target.media.cache_bytes })?;
         store.tidy()?;
         // The log still has what was erased.

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use tokio::runtime::Runtime;
 use wade_graph::Identity;
-use wade_import_synapse::{Locations, Purpose, Report, Synapse, Target};
+use wade_import_synapse::{Locations, Purpose, Report, Synapse, Target, UnfitRooms};
 use wade_index::Indexer;
 use wade_rooms::Rooms;
 use wade_store::Store;
@@ -30,6 +30,9 @@ pub(crate) struct ImportSynapse {
     /// Import into a database that is then thrown away, and report. No files are copied.
     #[arg(long)]
     dry_run: bool,
+    /// Give up the rooms that cannot be imported, such as those of versions 1 to 5, instead of failing.
+    #[arg(long)]
+    leave_rooms_behind: bool,
     /// Synapse's database, if it is not where its settings say.
     #[arg(long, value_name = "FILE_OR_URL")]
     database: Option<String>,
@@ -43,10 +46,14 @@ pub(crate) struct ImportSynapse {
 
 impl ImportSynapse {
     pub(crate) fn run(self, ours: &Settings, runtime: &Runtime) -> Result<()> {
-        let Self { settings, dry_run, database, media, signing_key } = self;
+        let Self { settings, dry_run, leave_rooms_behind, database, media, signing_key } = self;
+        let unfit = match dry_run || leave_rooms_behind {
+ true => UnfitRooms::LeaveBehind,
+ false => UnfitRooms::Refuse,
+};
         let purpose = if dry_run { Purpose::DryRun } else { Purpose::Move };
         let synapse =
-            Synapse::open(&Locations { settings, database, media, signing_key }, purpose)?;
+            Synapse::open(&Locations { settings, database, media, signing_key }, purpose, unfit)?;
         let name = synapse.server_name();
         ensure!(
             name == ours.server_name,

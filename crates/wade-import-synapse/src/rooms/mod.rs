@@ -22,6 +22,7 @@ use self::{events::Events, undelivered::Undelivered};
 use crate::{
     Error, Result,
     progress::Progress,
+    source::Source,
     steps::{Steps, leave},
 };
 
@@ -37,7 +38,37 @@ const ALL_ROOMS: &str = "SELECT room_id, room_version,
     WHERE EXISTS (SELECT 1 FROM events e WHERE e.room_id = r.room_id AND NOT e.outlier)
     ORDER BY room_id";
 
-pub(crate) fn copy(steps: Steps<'_>, identity: &Arc<Identity>) -> Result<()> {
+/// What becomes of an import that meets a room which it cannot copy.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum UnfitRooms {
+    Refuse,
+    LeaveBehind,
+}
+
+impl UnfitRooms {
+    fn permit(self, id: &str, reason: &str) -> Result<()> {
+        match self {
+            Self::LeaveBehind => Ok(()),
+            Self::Refuse => Err(Error::Refused(format!(
+                "rooms such as {id:?} cannot be imported ({reason}), and a dry run lists them all; to \
+                 give them up with their history, add `--leave-rooms-behind`"
+            ))),
+        }
+    }
+}
+
+/// Finds the usual reasons for a refusal before anything is written.
+pub(crate) fn check_all(source: &Source, unfit: UnfitRooms) -> Result<()> {
+    let rooms: Vec<(String, Option<String>, bool)> = source.all(ALL_ROOMS, &[])?;
+    for (id, version, is_partial) in rooms {
+        if let Err(Error::Unfit { reason, .. }) = check(&id, version.as_deref(), is_partial) {
+            unfit.permit(&id, reason)?;
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn copy(steps: Steps<'_>, identity: &Arc<Identity>, unfit: UnfitRooms) -> Result<()> {
     let Steps { source, store, .. } = steps;
     RoomCopy::erase_unfinished(store)?;
     let total = source.number("SELECT COUNT(*) FROM events")?.try_into().ok();
@@ -52,6 +83,7 @@ pub(crate) fn copy(steps: Steps<'_>, identity: &Arc<Identity>) -> Result<()> {
             outcome?;
             continue;
         };
+        unfit.permit(id, reason)?;
         RoomCopy::erase_unfinished(store)?;
         let name = "SELECT name FROM room_stats_state WHERE room_id = $1 AND name IS NOT NULL";
         let name = source.first(name, &[id.as_str().into()])?;

@@ -345,3 +345,17 @@ async fn a_room_that_synapse_held_back_as_partial_is_given_whole() {
         assert_eq!(sync["rooms"]["join"][ROOM].to_string().contains("m.room.create"), is_given);
     }
 }
+
+#[tokio::test]
+async fn an_import_leaves_no_room_behind_unless_it_is_told_to() {
+    let (world, synapse) = (World::on_sqlite(), tempfile::tempdir().unwrap());
+    let change = "UPDATE rooms SET room_version = '5' WHERE room_id = (SELECT MIN(room_id) FROM rooms)";
+    let (server, mut import) = before_import(&world, synapse.path(), change, &json!({}));
+
+    assert!(complaint(&mut import).contains("--leave-rooms-behind"));
+
+    assert!(!server.data_dir().join("wade.sqlite").exists());
+    let output = import.arg("--leave-rooms-behind").output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stdout).contains("rooms left behind"));
+}

@@ -31,7 +31,7 @@ use crate::{
 
 fn import(wade: &Server, community: &Community) -> Command {
     let mut command = wade.command("import-synapse");
-    command.arg(community.synapse.folder().join("synapse.yaml"));
+    command.arg(community.synapse.folder().join("synapse.yaml")).arg("--leave-rooms-behind");
     command
 }
 
