@@ -91,6 +91,8 @@ pub(crate) struct Feed {
     suspects_due: Instant,
     /// When the last of them was tried.
     round_ended: Instant,
+    /// How long an attempt at one of them takes.
+    attempt_takes: Duration,
     outsiders_queries: Arc<RateLimiter<Payer>>,
 }
 
@@ -111,6 +113,7 @@ impl Feed {
             suspects: Vec::new(),
             suspects_due: Instant::now(),
             round_ended: Instant::now(),
+            attempt_takes: Duration::ZERO,
             outsiders_queries,
         }
     }
@@ -136,23 +139,33 @@ impl Feed {
         let mut reader = Reader::new(self.appservice.clone(), self.sources.clone(), saved.cursor, saved.absences);
         loop {
             let (has_suspects, mut has_pinged) = (!self.suspects.is_empty(), false);
+            // News that the service took would overtake the suspects that are not tried first.
+            let holds_news =
+                self.suspects.len() > SUSPECTS_TRIED_FIRST && reader.caught_up_to().is_some();
+            let (last_round, mut is_round_due) = (self.round_ended, false);
             if let Some(head) = reader.caught_up_to() {
+                let news = async {
+                    self.store.changes().head_after(head).await;
+                    if holds_news {
+                        let others = self.suspects.len() as u32 - 1;
+ sleep_until(last_round + pause_before_round(others, self.attempt_takes)).await;
+                    }
+                };
                 tokio::select! {
                     biased;
                     () = self.appservice.is_back.notified(), if has_suspects => has_pinged = true,
-                    _ = self.store.changes().head_after(head) => {}
+                    () = news => is_round_due = holds_news,
                     () = sleep_until(self.suspects_due), if has_suspects => {}
                     () = sleep_until(retried_at + RETRY_EVERY) => {}
                 }
             }
-            if has_pinged || has_suspects && self.suspects_due <= Instant::now() {
+            if has_pinged || is_round_due || has_suspects && self.suspects_due <= Instant::now() {
                 let (paused, others) = (self.round_ended.elapsed(), self.suspects.len() as u32 - 1);
-                let is_due =
-                    |each: Duration| paused >= RETRY_EVERY.min(others * PAUSE_PER_ROUND * each);
                 let started = Instant::now();
                 let at_least = if short_round_due <= started { SUSPECTS_TRIED_FIRST } else { 1 };
                 let goes_on = |tried: usize, took: Duration| {
-                    has_pinged || tried != at_least || is_due(took / tried as u32)
+                    let is_due = || paused >= pause_before_round(others, took / tried as u32);
+                    has_pinged || is_round_due || tried != at_least || is_due()
                 };
                 let cleared = self.try_suspects(goes_on).await?;
                 if at_least > 1 {
@@ -163,6 +176,9 @@ impl Feed {
             if retried_at.elapsed() >= RETRY_EVERY {
                 self.retry_put_aside(self.saved().await?.put_aside).await?;
                 retried_at = Instant::now();
+            }
+            if holds_news && !self.suspects.is_empty() && self.round_ended == last_round {
+                continue;
             }
             let read = move |store: &Store| reader.step(store).map(|step| (reader, step));
             let step: Step;
@@ -287,7 +303,9 @@ impl Feed {
                 self.judge(&mut suspects[..nth], &mut batch).await?;
                 self.store.commit(batch).await?;
                 return Ok(suspects.split_off(nth + 1));
-            } else if nth + 1 == suspects.len() {
+            }
+            self.attempt_takes = started.elapsed() / (nth as u32 + 1);
+            if nth + 1 == suspects.len() {
                 self.round_ended = Instant::now();
             } else if !goes_on(nth + 1, started.elapsed()) {
                 break;
@@ -363,6 +381,11 @@ impl Feed {
         count("acknowledged".to_owned());
         Ok(Ok(()))
     }
+}
+
+/// For a first suspect and some `others`, where an attempt at one takes `each`.
+fn pause_before_round(others: u32, each: Duration) -> Duration {
+    RETRY_EVERY.min(others * PAUSE_PER_ROUND * each)
 }
 
 /// A bridge ignores a transaction whose ID it has seen, and may have seen those of Synapse, or of

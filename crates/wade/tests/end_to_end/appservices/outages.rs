@@ -197,3 +197,20 @@ async fn a_start_without_its_file_costs_it_only_what_was_said_in_that_run() {
     let owed = ["Before", "In a transaction", "Behind it", "Between", "Between again", "After"];
     assert_eq!(scene.bridge.messages(), owed);
 }
+
+#[tokio::test]
+async fn a_new_event_does_not_overtake_an_outage_that_began_with_bad_events() {
+    let scene = Scene::new("").await;
+    let (room, _) = scene.bridged_room().await;
+    scene.bridge.set_throwing(Some("m.room.message"));
+    for text in ["zq-odd 1", "zq-odd 2", "First"] {
+        scene.ada.say(&room, text).await;
+    }
+    has_refused(&scene, 3).await;
+    scene.bridge.set_throwing(Some("zq-odd"));
+
+    scene.ada.say(&room, "Second").await;
+
+    let has_both = async || Some(scene.bridge.messages()).filter(|it| it.len() == 2);
+    assert_eq!(eventually("it has both", has_both).await, ["First", "Second"]);
+}
