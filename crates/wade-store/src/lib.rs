@@ -78,7 +78,7 @@ pub use self::{
     database::{Database, Succession, Transaction},
     delivery::Cursors,
     error::{Error, Result},
-    lost_entries::{LostExit, LostJoin, LostRedaction, LostRemovals},
+    lost_entries::{BridgedEvent, LostExit, LostJoin, LostRedaction, LostRemovals},
     numbers::StreamPosition,
     precautions::Precaution,
     runs::{Loss, Moment},

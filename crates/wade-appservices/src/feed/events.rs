@@ -1,7 +1,7 @@
 //! The room events that an application service is sent. Everything here blocks.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     ops::Range,
     sync::Arc,
 };
@@ -14,7 +14,7 @@ use wade_graph::{
 };
 use wade_limits::sizes;
 use wade_rooms::{Display, LogEntry, LogIndex, MadeUp, Mark, MembershipRecord, Result, View};
-use wade_store::StreamPosition;
+use wade_store::{BridgedEvent, StreamPosition};
 
 use super::{
     Sources,
@@ -65,9 +65,11 @@ impl<'a> Window<'a> {
     }
 
     /// Adds the events from the row `from` on. Returns where to go on from, if the step is full first.
+    /// Those that are `taken` are left out.
     pub(super) fn read(
         &self,
         interest: &mut Interest,
+        taken: &HashSet<BridgedEvent>,
         from: LogIndex,
         step: &mut Step,
     ) -> Result<Option<LogIndex>> {
@@ -106,6 +108,10 @@ impl<'a> Window<'a> {
                 offer(entry, step)?;
             }
         }
+        let is_news = |LogEntry { event, .. }: &LogEntry| {
+            taken.is_empty()
+                || !taken.contains(&BridgedEvent::new(self.appservice.id(), event.id().as_str()))
+        };
         let mut rows = self.rows().start.max(from)..self.rows().end;
         while !rows.is_empty() {
             if step.is_full() {
@@ -114,7 +120,7 @@ impl<'a> Window<'a> {
             let page = view.log(rows.clone(), Direction::Forward, Display::Late, PAGE)?;
             rows.start = page.get(PAGE - 1).map_or(rows.end, |last| last.log_index.next());
             step.count_rows(page.len());
-            page.into_iter().try_for_each(|entry| offer(entry, step))?;
+            page.into_iter().filter(is_news).try_for_each(|entry| offer(entry, step))?;
         }
 
         // A state may hold any number of invites. They count as further rows, so a step can end among them.

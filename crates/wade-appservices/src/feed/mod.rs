@@ -29,7 +29,7 @@ use wade_graph::{Event, ServerAcl};
 use wade_limits::{Payer, RateLimiter};
 use wade_rooms::{Result, Rooms, View};
 use wade_store::{
-    Batch, Store,
+    Batch, BridgedEvent, Store,
     appservices::{AppserviceProgress, SavedTransaction},
 };
 use wade_tasks::Backoff;
@@ -136,7 +136,8 @@ impl Feed {
         self.send_all(saved.unacknowledged).await?;
 
         let [mut saved_at, mut retried_at, mut short_round_due] = [Instant::now(); 3];
-        let mut reader = Reader::new(self.appservice.clone(), self.sources.clone(), saved.cursor, saved.absences);
+        let taken = self.store.read(Store::bridged_in_lost_time).await?;
+        let mut reader = Reader::new(self.appservice.clone(), self.sources.clone(), saved.cursor, saved.absences, taken);
         loop {
             let (has_suspects, mut has_pinged) = (!self.suspects.is_empty(), false);
             // News that the service took would overtake the suspects that are not tried first.
@@ -351,7 +352,23 @@ impl Feed {
             batch.amend_appservice_transaction(self.appservice.id(), transaction);
             self.store.commit(batch).await?;
         }
-        Ok(self.appservice.send_transaction(&transaction.id.to_string(), &transaction.body).await)
+        let outcome =
+            self.appservice.send_transaction(&transaction.id.to_string(), &transaction.body).await;
+        if outcome.is_ok() {
+            self.note_as_taken(&transaction.body).await?;
+        }
+        Ok(outcome)
+    }
+
+    async fn note_as_taken(&self, body: &str) -> Result<()> {
+        let (appservice, ids) = (self.appservice.id(), transaction::whole_events(body));
+        let events = Vec::from_iter(ids.iter().map(|id| BridgedEvent::new(appservice, id)));
+        let is_empty = events.is_empty();
+        let note = move |store: &Store| Result::<_>::Ok(store.note_as_bridged(events));
+        if !is_empty && let Err(error) = self.store.read(note).await? {
+            tracing::debug!(appservice, "a restore could send it events again: {error}");
+        }
+        Ok(())
     }
 
     /// Repeats the transaction for as long as the fault may be the service's own.

@@ -5,14 +5,14 @@
 //! outside a room's graph, since those that still stand are their users' latest. What is ephemeral
 //! comes last, since a receipt may name one of those events. A long round takes many steps.
 
-use std::{collections::BTreeSet, ops::{Bound, Range}};
+use std::{collections::{BTreeSet, HashSet}, ops::{Bound, Range}};
 
 use ruma::{OwnedUserId, RoomId};
 use wade_encryption::members_to_fetch;
 use wade_graph::RoomState;
 use wade_rooms::{LogIndex, Mark, Result, View};
 use wade_store::{
-    Store, StreamPosition,
+    BridgedEvent, Store, StreamPosition,
     appservices::{AppserviceCursor, Place},
     change_index::{Cursor, Kind, Kinds},
 };
@@ -41,10 +41,12 @@ pub(super) struct Reader {
     changes: Option<Changes>,
     /// When the service was not registered. A round lies within one of these, or outside all.
     absences: Vec<Range<StreamPosition>>,
+    /// The events that the service took in a time that was lost with a disk.
+    taken: HashSet<BridgedEvent>,
 }
 
 impl Reader {
-    pub(super) fn new(appservice: Appservice, sources: Sources, cursor: AppserviceCursor, absences: Vec<Range<StreamPosition>>) -> Self {
+    pub(super) fn new(appservice: Appservice, sources: Sources, cursor: AppserviceCursor, absences: Vec<Range<StreamPosition>>, taken: HashSet<BridgedEvent>) -> Self {
         Self {
             interest: Interest::new(appservice.clone()),
             ephemeral: Ephemeral::new(&sources),
@@ -54,6 +56,7 @@ impl Reader {
             place: cursor.place,
             changes: None,
             absences,
+            taken,
         }
     }
 
@@ -152,7 +155,7 @@ impl Reader {
             };
             let window = Window::of(&self.appservice, &self.sources, room.view(), since..until);
             if let Some(window) = window?
-                && let Some(row) = window.read(&mut self.interest, from, step)?
+                && let Some(row) = window.read(&mut self.interest, &self.taken, from, step)?
             {
                 return Ok(place(row));
             }

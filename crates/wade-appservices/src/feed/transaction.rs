@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ruma::{OwnedDeviceId, OwnedUserId};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use wade_encryption::KeyStock;
 use wade_store::StreamPosition;
@@ -161,4 +161,21 @@ impl<'a> Body<'a> {
         self.one_time_keys.entry(user).or_default().insert(device, &stock.counts);
         self.unused_fallback_keys.entry(user).or_default().insert(device, &stock.unused_fallback);
     }
+}
+
+/// The IDs of the events in `body`, but for blank ones, which are sent again when they come whole.
+pub(super) fn whole_events(body: &str) -> Vec<String> {
+    #[derive(Deserialize)]
+    struct Event<'a> {
+        event_id: String,
+        #[serde(borrow)]
+        content: &'a RawValue,
+    }
+    #[derive(Default, Deserialize)]
+    struct Events<'a> {
+        #[serde(borrow)]
+        events: Vec<Event<'a>>,
+    }
+    let Events { events } = serde_json::from_str(body).unwrap_or_default();
+    events.into_iter().filter(|it| it.content.get() != "{}").map(|it| it.event_id).collect()
 }

@@ -1,6 +1,7 @@
 //! Keeping the [ledger](crate::ledger), and asking it what the database has lost.
 
 mod acknowledgements;
+mod bridged;
 mod names_and_rooms;
 mod owed_redactions;
 mod redo;
@@ -16,6 +17,7 @@ use std::{
 };
 
 pub use self::{
+    bridged::BridgedEvent,
     names_and_rooms::LostJoin,
     owed_redactions::LostRedaction,
     removals::{LostExit, LostRemovals},

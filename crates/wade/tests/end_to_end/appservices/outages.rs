@@ -4,6 +4,7 @@ use serde_json::{Value, json};
 
 use super::{Scene, acting_as};
 use crate::{
+    disks::{copy_disk, put_data_back},
     harness::{Puppet, escape, eventually},
     joining::{Pen, pdu, push},
 };
@@ -213,4 +214,25 @@ async fn a_new_event_does_not_overtake_an_outage_that_began_with_bad_events() {
 
     let has_both = async || Some(scene.bridge.messages()).filter(|it| it.len() == 2);
     assert_eq!(eventually("it has both", has_both).await, ["First", "Second"]);
+}
+
+#[tokio::test]
+async fn after_a_restore_it_gets_only_the_events_that_it_has_not_had() {
+    let mut scene = Scene::new("").await;
+    let ((room, _), peer) = (scene.bridged_room().await, scene.world.wade().await);
+    let bob = peer.user("bob").await;
+    bob.join(&room, scene.server.name()).await;
+    scene.bridge.receives_event(&bob.say(&room, "Before").await).await;
+    let copy = copy_disk(&scene.world, &mut scene.server).await;
+    scene.bridge.receives_event(&bob.say(&room, "Had").await).await;
+    // It is sent only once the last transaction has been acknowledged.
+    let next = bob.send(&room, "org.example.blank", json!({})).await;
+    scene.bridge.receives_event(&next).await;
+    scene.server.kill();
+    let missed = bob.say(&room, "Missed").await;
+
+    put_data_back(&copy, &mut scene.server).await;
+
+    scene.bridge.receives_event(&missed).await;
+    assert_eq!(scene.bridge.messages(), ["Before", "Had", "Missed"]);
 }

@@ -45,7 +45,7 @@ pub(crate) async fn go_back_to(copy: &Path, server: &mut Server) {
 }
 
 /// The ledger stays.
-async fn put_data_back(copy: &Path, server: &mut Server) {
+pub(crate) async fn put_data_back(copy: &Path, server: &mut Server) {
     server.kill();
     fs::remove_dir_all(server.data_dir()).unwrap();
     fs::create_dir(server.data_dir()).unwrap();
