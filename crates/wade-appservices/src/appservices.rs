@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeSet, net::IpAddr, sync::Arc, time::Duration};
 
-use ruma::{MilliSecondsSinceUnixEpoch, OwnedRoomId, RoomAliasId, ServerName, UserId, api::error::ErrorCode};
+use ruma::{
+    MilliSecondsSinceUnixEpoch, OwnedRoomId, RoomAliasId, ServerName, UserId, api::error::ErrorCode,
+};
 use wade_http::{MatrixError, Result};
 use wade_limits::{Leases, Payer, RateLimiter, RateLimits, strangers};
 use wade_net::WebClient;

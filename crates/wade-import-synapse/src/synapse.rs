@@ -68,7 +68,8 @@ impl Synapse {
     /// Refuses one that is running, or whose schema we do not know.
     pub fn open(locations: &Locations, purpose: Purpose, unfit_rooms: UnfitRooms) -> Result<Self> {
         let config = Config::read(locations)?;
-        let synapse = Self { source: Source::open(&config.database)?, config, purpose, unfit_rooms };
+        let synapse =
+            Self { source: Source::open(&config.database)?, config, purpose, unfit_rooms };
         synapse.check_stopped()?;
         let version = synapse.source.number("SELECT version FROM schema_version")?;
         if !SCHEMAS.contains(&version) {

@@ -49,7 +49,8 @@ pub struct AppserviceProgress {
 impl Store {
     /// The IDs of those that have a cursor. One that is absent has the date since which it has been.
     pub fn appservices(&self) -> Result<Vec<(String, Option<u64>)>> {
-        let sql = "SELECT appservices.appservice, time FROM appservices LEFT JOIN appservice_absences
+        let sql =
+            "SELECT appservices.appservice, time FROM appservices LEFT JOIN appservice_absences
                    ON appservice_absences.appservice = appservices.appservice AND finish IS NULL";
         self.rows(sql, params![])
     }

@@ -74,9 +74,9 @@ impl Entry {
         Some(match self {
             Self::Created(user) => creation_of(user),
             Self::PasswordHash(user, _) => format!("password {user}"),
-            Self::LoggedIn(user, device) | Self::LoggedOut(user, device) | Self::SessionRevoked(user, device) => {
-                session_of(user, device)
-            }
+            Self::LoggedIn(user, device)
+            | Self::LoggedOut(user, device)
+            | Self::SessionRevoked(user, device) => session_of(user, device),
             Self::Refreshed(user, device) => format!("refresh {user} {device}"),
             Self::LoggedOutEverywhere(user, _) => format!("sessions {user}"),
             Self::Admin(user, _) => format!("admin {user}"),

@@ -48,9 +48,9 @@ impl ImportSynapse {
     pub(crate) fn run(self, ours: &Settings, runtime: &Runtime) -> Result<()> {
         let Self { settings, dry_run, leave_rooms_behind, database, media, signing_key } = self;
         let unfit = match dry_run || leave_rooms_behind {
- true => UnfitRooms::LeaveBehind,
- false => UnfitRooms::Refuse,
-};
+            true => UnfitRooms::LeaveBehind,
+            false => UnfitRooms::Refuse,
+        };
         let purpose = if dry_run { Purpose::DryRun } else { Purpose::Move };
         let synapse =
             Synapse::open(&Locations { settings, database, media, signing_key }, purpose, unfit)?;

@@ -16,7 +16,11 @@ use wade_graph::VerifyKey;
 use wade_keys::ImportedKeys;
 use wade_store::Batch;
 
-use crate::{data_dir::{LAST_COMMIT_FILE, RESTORED_FILE}, home::Home, rotate_key::rotate};
+use crate::{
+    data_dir::{LAST_COMMIT_FILE, RESTORED_FILE},
+    home::Home,
+    rotate_key::rotate,
+};
 
 const EXTENSION: &str = "keys";
 

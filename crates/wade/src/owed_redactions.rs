@@ -39,7 +39,8 @@ async fn settle_all(store: Store, rooms: Rooms, id: OwnedRoomId, mut owed: Vec<L
 
 async fn settle(store: &Store, room: &Room, lost: &LostRedaction) -> Result<()> {
     // By then the redaction has come back, if any peer that answers has it.
-    room.until(|it| it.local_members > 0 && it.catching_up.is_none() && !it.state.is_partial()).await;
+    room.until(|it| it.local_members > 0 && it.catching_up.is_none() && !it.state.is_partial())
+        .await;
     let (target, sender) = (lost.target.clone(), lost.sender.clone());
     let draft = move |view: &View| -> wade_rooms::Result<_> {
         let Some(event) = view.find(&target)? else { return Ok(None) };

@@ -64,7 +64,10 @@ impl Monitor {
         let partial = statuses.iter().filter(|status| status.state.is_partial()).count();
         let rooms = self.rooms.all();
         let count = move |_: &Store| -> wade_rooms::Result<usize> {
-            rooms.iter().map(|it| history::is_catching_up(&it.view(), it.lag()).map(usize::from)).sum()
+            rooms
+                .iter()
+                .map(|it| history::is_catching_up(&it.view(), it.lag()).map(usize::from))
+                .sum()
         };
         let pending: usize = statuses.iter().map(|status| status.pending).sum();
         let peers = Peers::of(self.reports.peers().await);

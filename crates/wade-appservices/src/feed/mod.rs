@@ -137,7 +137,13 @@ impl Feed {
 
         let [mut saved_at, mut retried_at, mut short_round_due] = [Instant::now(); 3];
         let taken = self.store.read(Store::bridged_in_lost_time).await?;
-        let mut reader = Reader::new(self.appservice.clone(), self.sources.clone(), saved.cursor, saved.absences, taken);
+        let mut reader = Reader::new(
+            self.appservice.clone(),
+            self.sources.clone(),
+            saved.cursor,
+            saved.absences,
+            taken,
+        );
         loop {
             let (has_suspects, mut has_pinged) = (!self.suspects.is_empty(), false);
             // News that the service took would overtake the suspects that are not tried first.
@@ -149,7 +155,8 @@ impl Feed {
                     self.store.changes().head_after(head).await;
                     if holds_news {
                         let others = self.suspects.len() as u32 - 1;
- sleep_until(last_round + pause_before_round(others, self.attempt_takes)).await;
+                        sleep_until(last_round + pause_before_round(others, self.attempt_takes))
+                            .await;
                     }
                 };
                 tokio::select! {

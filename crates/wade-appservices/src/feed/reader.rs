@@ -5,7 +5,10 @@
 //! outside a room's graph, since those that still stand are their users' latest. What is ephemeral
 //! comes last, since a receipt may name one of those events. A long round takes many steps.
 
-use std::{collections::{BTreeSet, HashSet}, ops::{Bound, Range}};
+use std::{
+    collections::{BTreeSet, HashSet},
+    ops::{Bound, Range},
+};
 
 use ruma::{OwnedUserId, RoomId};
 use wade_encryption::members_to_fetch;
@@ -46,7 +49,13 @@ pub(super) struct Reader {
 }
 
 impl Reader {
-    pub(super) fn new(appservice: Appservice, sources: Sources, cursor: AppserviceCursor, absences: Vec<Range<StreamPosition>>, taken: HashSet<BridgedEvent>) -> Self {
+    pub(super) fn new(
+        appservice: Appservice,
+        sources: Sources,
+        cursor: AppserviceCursor,
+        absences: Vec<Range<StreamPosition>>,
+        taken: HashSet<BridgedEvent>,
+    ) -> Self {
         Self {
             interest: Interest::new(appservice.clone()),
             ephemeral: Ephemeral::new(&sources),

@@ -4,7 +4,11 @@
 
 use std::sync::Arc;
 
-use ruma::{EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, api::Direction, serde::{Base64, base64::UrlSafe}};
+use ruma::{
+    EventId, MilliSecondsSinceUnixEpoch, OwnedEventId,
+    api::Direction,
+    serde::{Base64, base64::UrlSafe},
+};
 use serde::Serialize;
 use serde_json::{Value, json};
 use wade_graph::{Event, Membership, RoomState, Slot};
@@ -62,7 +66,13 @@ impl MadeUp {
         Self(event)
     }
 
-    fn without_content(kind: &str, state_key: &str, mut event: Value, like: &Event, now: Moment) -> Self {
+    fn without_content(
+        kind: &str,
+        state_key: &str,
+        mut event: Value,
+        like: &Event,
+        now: Moment,
+    ) -> Self {
         (event["type"], event["state_key"]) = (json!(kind), json!(state_key));
         // Typed clients take an event without its required fields only if it is redacted.
         let Self(mut because) = Self::redaction(like, LogIndex::MIN, now);

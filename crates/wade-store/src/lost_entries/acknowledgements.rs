@@ -69,9 +69,11 @@ impl Store {
             predecessors.get(run).map(|&(last, end)| (last, end.min(*until)))
         });
         // A damaged file could lead in a circle.
-        ends.iter().copied().chain(earlier.take(predecessors.len() + 1)).find_map(|(run, theirs)| {
-            let next = self.runs.get(self.runs.iter().rposition(|it| it.number == run)? + 1);
-            Some(StreamPosition(next.map_or(theirs, |next| theirs.min(next.start.0 - 1))))
-        })
+        ends.iter().copied().chain(earlier.take(predecessors.len() + 1)).find_map(
+            |(run, theirs)| {
+                let next = self.runs.get(self.runs.iter().rposition(|it| it.number == run)? + 1);
+                Some(StreamPosition(next.map_or(theirs, |next| theirs.min(next.start.0 - 1))))
+            },
+        )
     }
 }

@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, fs};
 
-use ruma::{EventId, OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId};
+use ruma::{
+    EventId, OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId,
+};
 use wade_graph::Membership;
 
 use crate::{

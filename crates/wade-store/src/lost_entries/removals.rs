@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, path::PathBuf};
 
-use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, UInt, UserId};
+use ruma::{
+    MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, UInt, UserId,
+};
 use wade_graph::Membership;
 
 use super::LostRedaction;
@@ -30,7 +32,8 @@ impl Store {
                     lost.purged.extend(rooms.into_iter().map(|room| (room, id.clone())));
                 }
                 Entry::Redacted(room, target, sender) => {
-                    let redaction = LostRedaction { target: target.clone(), sender: sender.clone() };
+                    let redaction =
+                        LostRedaction { target: target.clone(), sender: sender.clone() };
                     lost.redacted.entry(room.clone()).or_default().push(redaction);
                 }
                 _ => continue,

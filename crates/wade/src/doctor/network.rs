@@ -11,7 +11,10 @@ use bytes::Bytes;
 use http::{Request, header::DATE};
 use ruma::{
     MilliSecondsSinceUnixEpoch, OwnedServerSigningKeyId, ServerName,
-    api::federation::discovery::{get_remote_server_keys_batch::{self, v2::QueryCriteria}, get_server_keys, get_server_version},
+    api::federation::discovery::{
+        get_remote_server_keys_batch::{self, v2::QueryCriteria},
+        get_server_keys, get_server_version,
+    },
 };
 use serde_json::Value;
 use wade_graph::Identity;

@@ -349,7 +349,8 @@ async fn a_room_that_synapse_held_back_as_partial_is_given_whole() {
 #[tokio::test]
 async fn an_import_leaves_no_room_behind_unless_it_is_told_to() {
     let (world, synapse) = (World::on_sqlite(), tempfile::tempdir().unwrap());
-    let change = "UPDATE rooms SET room_version = '5' WHERE room_id = (SELECT MIN(room_id) FROM rooms)";
+    let change =
+        "UPDATE rooms SET room_version = '5' WHERE room_id = (SELECT MIN(room_id) FROM rooms)";
     let (server, mut import) = before_import(&world, synapse.path(), change, &json!({}));
 
     assert!(complaint(&mut import).contains("--leave-rooms-behind"));

@@ -110,7 +110,8 @@ async fn a_closed_room_that_is_purged_once_more_is_erased() {
 
     let operator = server.client().with_token(&server.operator_token());
     let status = format!("/_synapse/admin/v2/rooms/delete_status/{room}");
-    let is_erased = async || (operator.get(&status).await.text("status") == "complete").then_some(());
+    let is_erased =
+        async || (operator.get(&status).await.text("status") == "complete").then_some(());
     eventually("the room is erased", is_erased).await;
     assert_ne!(ada.event(&room, &said).await.status, 200);
     assert!(ada.sync(None).await["rooms"]["join"][&room].is_null());

@@ -1,6 +1,9 @@
 //! A client whose token was lost with a disk carries on (ruling 15).
 
-use std::{path::Path, time::{Duration, SystemTime}};
+use std::{
+    path::Path,
+    time::{Duration, SystemTime},
+};
 
 use ruma::MilliSecondsSinceUnixEpoch;
 use serde_json::{Value, json};
@@ -327,7 +330,9 @@ async fn joins_that_were_lost_for_good_are_taken_from_the_clients() {
     put_data_back(&copy, server.set("federation.restored_wait_s", 0)).await;
 
     let sync = bob.sync(Some(&bobs_token)).await;
-    for (section, room) in [("leave", &kept), ("leave", &visited), ("leave", &lost), ("invite", &invited)] {
+    for (section, room) in
+        [("leave", &kept), ("leave", &visited), ("leave", &lost), ("invite", &invited)]
+    {
         assert!(sync["rooms"][section][room].is_object(), "{room}: {sync}");
     }
     let state = state_after(&ada, &adas_token, &kept).await;

@@ -185,7 +185,8 @@ async fn a_connection_that_was_closed_between_two_renewals_fails_neither() {
 async fn a_replication_connection_that_streams_nothing_is_not_taken_for_a_replica() {
     let cluster = Cluster::new().unwrap();
     let url = cluster.new_schema().unwrap();
-    let ordinary = "CREATE ROLE ordinary LOGIN PASSWORD 'secret'; CREATE SCHEMA AUTHORIZATION ordinary";
+    let ordinary =
+        "CREATE ROLE ordinary LOGIN PASSWORD 'secret'; CREATE SCHEMA AUTHORIZATION ordinary";
     cluster.sql(&url, ordinary).unwrap();
     let ordinary = format!("postgres://ordinary:secret@{}/postgres", cluster.address());
     let schema = || cluster.new_schema().unwrap();
