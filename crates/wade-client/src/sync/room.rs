@@ -98,7 +98,7 @@ fn may_have_been_kept_out(
         record.membership == Membership::Join && Some(record.position) > ask.position();
     if has_joined && shown_outside(ask, record).is_some() {
         // The very join that the state had is back, as when a closed room is opened again.
-        let join = mark.state.event(view, Slot::member(&ask.session.user_id))?;
+        let join = mark.state.known().event(view, Slot::member(&ask.session.user_id))?;
         if join.is_some_and(|join| record.event_id.as_deref() == Some(join.id())) {
             return Ok(true);
         }

@@ -1,7 +1,7 @@
 //! Redactions, exits and state whose events were lost with a disk, and of which the ledger knows.
 
 use ruma::{OwnedEventId, UserId};
-use wade_graph::{AuthEvents, Draft, Event, Graph, Membership, RoomState, Slot, Unauthorized};
+use wade_graph::{AuthEvents, Draft, Event, Graph, Membership, Slot, State, Unauthorized};
 use wade_store::LostExit;
 
 use crate::{Outside, Result, engine::Engine, redactions::is_by_same_server};
@@ -19,9 +19,9 @@ impl Engine {
     }
 
     /// Notes it in the ledger if `event`, which we have just signed, fills a slot that `before` may lack.
-    pub(crate) fn note_if_new_slot(&mut self, event: &Event, before: RoomState) -> Result<()> {
+    pub(crate) fn note_if_new_slot(&mut self, event: &Event, before: State) -> Result<()> {
         if let Some((slot, state_key)) = event.slot().zip(event.state_key())
-            && before.known().get(&self.buffer, slot)?.is_none()
+            && before.get(&self.buffer, slot)?.is_none()
         {
             self.buffer.batch.note_new_slot(event.room_id(), event.type_name(), state_key);
         }
