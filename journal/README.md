@@ -26,6 +26,8 @@ is the machine's load average.
 - [Which process may write](right-to-write.md)
 - [Expiry makes a server a later joiner](retention.md)
 - [After an old or empty disk](lost-disks.md)
+- [Without its ledger, a restore ends all sessions and closes registration](a-restore-without-its-ledger.md)
+- [A purged room of an old SQLite file is closed, and lost removals are made again](closed-rooms.md)
 - [The caveats in the operator's pages](operators-caveats.md)
 - [A resident is brought up to date before a rejoin](rejoining.md)
 - [A room is imported with Synapse's verdicts and states](importing-synapse.md)
@@ -100,6 +102,7 @@ is the machine's load average.
 ## Clients
 
 - [An application service has a cursor, and sees what a sync timeline sees](appservices.md)
+- [A bridge that is left out keeps its backlog, and a restore repeats nothing to it](a-bridge-that-is-left-out.md)
 - [A sync asks one index what has changed](the-index-of-changes.md)
 - [Unread counts are worked out when a user looks](unread-counts.md)
 - [The index files mentions](old-mentions.md)
