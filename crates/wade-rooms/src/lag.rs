@@ -10,9 +10,12 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use wade_store::rooms::SpoolKey;
+use wade_store::{
+    Store,
+    rooms::{RoomNumber, SpoolKey},
+};
 
-use crate::{Result, View};
+use crate::Result;
 
 /// A server that keeps up takes this many events in a tenth of the time.
 const LARGE_BATCH: u64 = 50;
@@ -61,9 +64,9 @@ impl Lag {
         self.at(Instant::now()).map(|behind| behind.end)
     }
 
-    /// Whether the room of `view` is behind, or has events that wait on disk.
-    pub fn has_backlog(&self, view: &View) -> Result<bool> {
-        let spooled = || view.store().spooled(view.number(), SpoolKey::default(), u64::MAX, 1);
+    /// Whether the `room` is behind, or has events that wait on disk.
+    pub fn has_backlog(&self, store: &Store, room: RoomNumber) -> Result<bool> {
+        let spooled = || store.spooled(room, SpoolKey::default(), u64::MAX, 1);
         Ok(self.lasts_until().is_some() || !spooled()?.is_empty())
     }
 
