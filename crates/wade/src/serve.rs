@@ -108,6 +108,10 @@ async fn start_and_serve(settings: Settings, starting_on: &mut Option<Postgres>)
         (settings.client_serves_federation, settings.federation.serve_clients);
     let Assembled { client_api, federation_api, monitor, clock } =
         assemble(settings, &home).await?;
+    // Before any request, since a restore takes a ledger without this note for none.
+    if last_kept.is_none() && home.store.complete_ledger() {
+        note_in_ledger.note(&home.store);
+    }
     let notes = [LastCommit::writable(&home.storage), note_in_ledger];
     wade_tasks::spawn(LastCommit::follow(notes, home.store.clone()));
     wade_tasks::spawn_worker("measuring the disk", disk::measure(space, monitor.clone()));

@@ -7,7 +7,7 @@ use ruma::serde::Base64;
 use serde_json::{Value, json};
 
 use super::complaint;
-use crate::harness::{Server, World};
+use crate::harness::{Server, User, World};
 
 /// What a command prints that succeeds.
 fn run(server: &Server, subcommand: &str, arguments: &[&Path]) -> String {
@@ -138,6 +138,8 @@ async fn a_server_that_is_restored_to_before_a_rotation_says_what_it_needs_to_ca
     home.stop().await;
     run(&home, "rotate-key", &[]);
     home.set("federation.old_keys", json!({ new.key_id(): public })).start().await;
+    // Her session has ended, since the ledger was lost.
+    let ada = User::log_in(&home.client(), "ada").await;
     ada.sees(&room, &later).await;
     bob.sees(&room, &ada.say(&room, "Third key").await).await;
 }
