@@ -2,9 +2,11 @@
 //!
 //! Expiry cannot be undone, and the system's date can be wrong by years. So ages are measured on a clock
 //! that counts only time which has surely passed: while the server runs, and while its machine stays up.
+//! The time across a reboot counts once the kernel has called the date synchronized both before and after.
 
-use std::{fs, time::Duration};
+use std::{fs, sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use ruma::{MilliSecondsSinceUnixEpoch, UInt};
 use tokio::time::Instant;
 use wade_rooms::{LogIndex, Result, View};
@@ -29,22 +31,53 @@ impl Cutoff {
 pub struct Clock {
     store: Store,
     resumed: Instant,
-    /// What it had counted by then, in milliseconds.
-    resumed_from: u64,
+    origin: Arc<Mutex<Origin>>,
+    is_synchronized: fn() -> bool,
+}
+
+/// Where the count stood when this process resumed it.
+#[derive(Clone, Copy)]
+struct Origin {
+    /// In milliseconds.
+    counted: u64,
+    /// The last synchronized date before a reboot that has yet to be counted, and the position then.
+    off_since: Option<(u64, StreamPosition)>,
 }
 
 impl Clock {
     pub(crate) async fn resume(store: Store) -> Result<Self> {
+        Self::resume_with(store, is_synchronized).await
+    }
+
+    async fn resume_with(store: Store, is_synchronized: fn() -> bool) -> Result<Self> {
         let last = store.read(|store| store.last_clock_reading(date())).await?;
-        let stopped_for = match (last.uptime, uptime()) {
-            (Some(then), Some(now)) if then.boot == now.boot => now.ms.saturating_sub(then.ms),
-            _ => 0,
+        let (stopped_for, off_since) = match (last.uptime, uptime()) {
+            (Some(then), Some(now)) if then.boot == now.boot => {
+                (now.ms.saturating_sub(then.ms), None)
+            }
+            _ => (0, last.synchronized_date.map(|date| (date, store.position()))),
         };
-        Ok(Self { store, resumed: Instant::now(), resumed_from: last.counted + stopped_for })
+        let origin = Arc::new(Origin { counted: last.counted + stopped_for, off_since }.into());
+        Ok(Self { store, resumed: Instant::now(), origin, is_synchronized })
     }
 
     fn counted(&self) -> u64 {
-        self.resumed_from + milliseconds(self.resumed.elapsed())
+        self.origin.lock().counted + milliseconds(self.resumed.elapsed())
+    }
+
+    /// A server often starts before its machine's clock is synchronized. What it has saved meanwhile
+    /// must not age by the time for which the machine was off.
+    async fn count_time_off(&self, synchronized_date: u64) -> Result<()> {
+        let Some((then, position)) = self.origin.lock().off_since.take() else { return Ok(()) };
+        let off = synchronized_date.saturating_sub(then + milliseconds(self.resumed.elapsed()));
+        let mut batch = Batch::default();
+        batch.postpone_times_after(position, off);
+        let (counted, uptime) = (self.counted() + off, uptime());
+        let synchronized_date = Some(synchronized_date);
+        batch.set_clock_reading(ClockReading { counted, uptime, synchronized_date });
+        self.store.commit(batch).await?;
+        self.origin.lock().counted += off;
+        Ok(())
     }
 
     /// `None` if nothing is known to be as old as `age`.
@@ -63,8 +96,12 @@ impl Clock {
 
     /// Saves the count, and dates whatever has been saved since the last note at `noted`.
     pub(crate) async fn note_time(&self, noted: &mut Option<StreamPosition>) -> Result<()> {
+        let synchronized_date = (self.is_synchronized)().then(date);
+        if let Some(date) = synchronized_date {
+            self.count_time_off(date).await?;
+        }
         let (mut batch, counted) = (Batch::default(), self.counted());
-        batch.set_clock_reading(ClockReading { counted, uptime: uptime() });
+        batch.set_clock_reading(ClockReading { counted, uptime: uptime(), synchronized_date });
         let idle_at = noted.filter(|&noted| noted == self.store.position());
         if idle_at.is_none() {
             batch.record_time(counted, date());
@@ -88,6 +125,23 @@ fn uptime() -> Option<Uptime> {
     Some(Uptime { boot: boot.trim().to_owned(), ms: (seconds * 1000.0) as u64 })
 }
 
+/// Whether NTP or the like keeps the date right. A sandbox may forbid the question, which counts as no.
+#[cfg(target_os = "linux")]
+#[expect(
+    unsafe_code,
+    reason = "no safe wrapper has this call; see journal/bugs/a-clock-that-jumped-expired-history.md"
+)]
+fn is_synchronized() -> bool {
+    // SAFETY: `timex` is plain integers, and outlives the call. With no modes set, the kernel only fills it.
+    let state = unsafe { libc::adjtimex(&mut std::mem::zeroed()) };
+    (libc::TIME_OK..libc::TIME_ERROR).contains(&state)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn is_synchronized() -> bool {
+    false
+}
+
 /// In milliseconds since 1970.
 fn date() -> u64 {
     MilliSecondsSinceUnixEpoch::now().get().into()
@@ -99,21 +153,52 @@ fn milliseconds(time: Duration) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use tempfile::TempDir;
+
     use super::*;
 
+    const HOUR: Duration = Duration::from_hours(1);
+
+    /// A store whose machine went off two hours ago by the date, and its position then.
+    async fn after_a_reboot(folder: &TempDir, was_synchronized: bool) -> (Store, StreamPosition) {
+        let (store, mut batch) = (Store::open_in(folder.path()).unwrap(), Batch::default());
+        let then = date() - milliseconds(2 * HOUR);
+        let uptime = Some(Uptime { boot: "an earlier one".to_owned(), ms: 0 });
+        let synchronized_date = was_synchronized.then_some(then);
+        batch.record_time(then, then);
+        batch.set_clock_reading(ClockReading { counted: then, uptime, synchronized_date });
+        let position = store.commit(batch).await.unwrap();
+        (store, position)
+    }
+
+    async fn older_than(clock: &Clock, age: Duration) -> Option<StreamPosition> {
+        clock.cutoff(age).await.unwrap().map(|cutoff| cutoff.position)
+    }
+
     #[tokio::test]
-    #[should_panic(expected = "known issue: the time across a reboot is not counted")]
     async fn an_age_counts_the_time_for_which_the_machine_was_off() {
         let folder = tempfile::tempdir().unwrap();
-        let (store, mut batch) = (Store::open_in(folder.path()).unwrap(), Batch::default());
-        let then = date() - milliseconds(Duration::from_hours(2));
-        let uptime = Some(Uptime { boot: "an earlier one".to_owned(), ms: 0 });
-        batch.record_time(then, then);
-        batch.set_clock_reading(ClockReading { counted: then, uptime });
-        store.commit(batch).await.unwrap();
+        let (store, before) = after_a_reboot(&folder, true).await;
+        let mut clock = Clock::resume_with(store.clone(), || false).await.unwrap();
+        clock.note_time(&mut None).await.unwrap();
+        assert_eq!(older_than(&clock, HOUR).await, None);
 
-        let clock = Clock::resume(store).await.unwrap();
-        let cutoff = clock.cutoff(Duration::from_hours(1)).await.unwrap();
-        assert!(cutoff.is_some(), "known issue: the time across a reboot is not counted");
+        clock.is_synchronized = || true;
+        clock.note_time(&mut None).await.unwrap();
+        clock.note_time(&mut None).await.unwrap();
+
+        for clock in [clock, Clock::resume(store).await.unwrap()] {
+            assert_eq!(older_than(&clock, HOUR).await, Some(before));
+            assert_eq!(older_than(&clock, 3 * HOUR).await, None);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_date_from_before_a_reboot_that_was_not_synchronized_ages_nothing() {
+        let folder = tempfile::tempdir().unwrap();
+        let (store, _) = after_a_reboot(&folder, false).await;
+        let clock = Clock::resume_with(store, || true).await.unwrap();
+        clock.note_time(&mut None).await.unwrap();
+        assert_eq!(older_than(&clock, HOUR).await, None);
     }
 }

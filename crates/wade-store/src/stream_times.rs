@@ -13,6 +13,8 @@ const MOST_AHEAD: u64 = 24 * 3_600_000;
 pub struct ClockReading {
     pub counted: u64,
     pub uptime: Option<Uptime>,
+    /// The system's date, if the kernel called it synchronized.
+    pub synchronized_date: Option<u64>,
 }
 
 /// How long a machine has been up.
@@ -57,14 +59,14 @@ impl Store {
 
     /// The count begins at an earlier build's last note, and no later than the present `date`.
     pub fn last_clock_reading(&self, date: u64) -> Result<ClockReading> {
-        let sql = "SELECT counted, boot, uptime FROM clock_reading";
-        if let Some((counted, boot, ms)) = self.row(sql, params![])? {
+        let sql = "SELECT counted, boot, uptime, synchronized_date FROM clock_reading";
+        if let Some((counted, boot, ms, synchronized_date)) = self.row(sql, params![])? {
             let uptime = Option::zip(boot, ms).map(|(boot, ms)| Uptime { boot, ms });
-            return Ok(ClockReading { counted, uptime });
+            return Ok(ClockReading { counted, uptime, synchronized_date });
         }
         let sql = "SELECT counted FROM stream_times ORDER BY position DESC LIMIT 1";
         let counted = self.value(sql, params![])?.unwrap_or(date).min(date);
-        Ok(ClockReading { counted, uptime: None })
+        Ok(ClockReading { counted, uptime: None, synchronized_date: None })
     }
 }
 
@@ -77,10 +79,18 @@ impl Batch {
         );
     }
 
-    pub fn set_clock_reading(&mut self, ClockReading { counted, uptime }: ClockReading) {
+    /// Adds `ms` to the counted time of all that was noted after `position`.
+    pub fn postpone_times_after(&mut self, position: StreamPosition, ms: u64) {
+        let sql = "UPDATE stream_times SET counted = counted + ?2 WHERE position > ?1";
+        self.push(sql, params![position, ms]);
+    }
+
+    pub fn set_clock_reading(&mut self, reading: ClockReading) {
+        let ClockReading { counted, uptime, synchronized_date } = reading;
         let (boot, ms) = uptime.map(|Uptime { boot, ms }| (boot, ms)).unzip();
         self.push("DELETE FROM clock_reading", params![]);
-        self.push("INSERT INTO clock_reading VALUES (?1, ?2, ?3)", params![counted, boot, ms]);
+        let sql = "INSERT INTO clock_reading VALUES (?1, ?2, ?3, ?4)";
+        self.push(sql, params![counted, boot, ms, synchronized_date]);
     }
 }
 

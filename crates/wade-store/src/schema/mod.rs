@@ -98,6 +98,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("precautions.sql"),
     include_str!("owed_redactions.sql"),
     include_str!("lost_slots.sql"),
+    include_str!("synchronized_dates.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

@@ -1,0 +1,2 @@
+-- The date at that count, if the kernel called its clock synchronized.
+ALTER TABLE clock_reading ADD COLUMN synchronized_date INTEGER;
