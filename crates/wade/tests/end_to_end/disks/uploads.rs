@@ -25,7 +25,8 @@ async fn a_backup_has_the_uploads_and_a_restore_brings_them_back() {
     server.kill();
     server.lose_everything();
     server.set("media.dir", world.folder("elsewhere").join("media"));
-    assert!(server.command("restore").arg(&backup).output().unwrap().status.success());
+    let output = server.command("restore").arg(&backup).arg("--keep-sessions").output().unwrap();
+    assert!(output.status.success(), "{output:?}");
     server.start().await;
     assert_eq!(download(&ada, &uri).await.body(), "The only copy");
 

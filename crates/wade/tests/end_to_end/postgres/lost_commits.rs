@@ -162,9 +162,9 @@ async fn a_loss_that_another_process_has_dealt_with_is_not_dealt_with_again() {
     scene.active.stop().await;
     scene.lose_commits();
     let mut other = scene.active.second_process();
-    for command in ["restored", "sign-anyway"] {
-        assert!(other.command(command).output().unwrap().status.success());
-    }
+    // It has no ledger.
+    assert!(other.command("restored").arg("--keep-sessions").output().unwrap().status.success());
+    assert!(other.command("sign-anyway").output().unwrap().status.success());
     other.start().await;
     let key = json!({ "signed_curve25519:later": { "key": "l", "signatures": {} } });
     let ada = other.client().with_token(&scene.ada.token);
@@ -197,7 +197,7 @@ async fn a_standby_that_wakes_late_reports_no_old_loss_again() {
     scene.active.stop().await;
     scene.lose_commits();
     let mut other = scene.active.second_process();
-    assert!(other.command("restored").output().unwrap().status.success());
+    assert!(other.command("restored").arg("--keep-sessions").output().unwrap().status.success());
     other.start().await;
     let key = json!({ "signed_curve25519:later": { "key": "l", "signatures": {} } });
     let ada = other.client().with_token(&scene.ada.token);
