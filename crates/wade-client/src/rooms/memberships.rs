@@ -120,8 +120,12 @@ impl Memberships {
         // We sign the event, so an authoriser that the client named would pass for our word.
         content.extend(own_content.into_iter().filter(|(name, _)| name != AUTHORISER));
         let room = self.rooms.caught_up(id).await;
+        let mut is_deserted = false;
         if let Some(room) = &room {
-            self.state_wait.until_caught_up(room).await?;
+            is_deserted = self.is_deserted_while_behind(room).await?;
+            if !is_deserted {
+                self.state_wait.until_caught_up(room).await?;
+            }
         }
         let room = room.filter(|room| room.status().is_live());
         let record = self.record(id, user).await?;
@@ -146,7 +150,9 @@ impl Memberships {
             }
             via = self.remote.residents_among(room, via).await?;
         }
-        if let Some(room) = room.filter(|room| is_resident(room) && !invite_is_ahead) {
+        if let Some(room) =
+            room.filter(|room| is_resident(room) && !invite_is_ahead && !is_deserted)
+        {
             let unsettled = unsettled_rooms_that_admit(&self.rooms, &room, user).await?;
             let has_peers = room.status().destinations.servers().next().is_some();
             match self.join_here(&room, user, content.clone()).await {
@@ -164,6 +170,17 @@ impl Memberships {
             }
         }
         Ok(self.remote.join(id, user, &via, content).await?)
+    }
+
+    /// Whether `room` waits to catch up, though the ledger has shown that all our users have left it. No
+    /// plain peer lets it before one is back, so that join must be made through another server.
+    async fn is_deserted_while_behind(&self, room: &Room) -> Result<bool> {
+        let status = room.status();
+        if status.catching_up.is_none() || status.destinations.servers().next().is_none() {
+            return Ok(false);
+        }
+        let users = room.read(|view| view.store().users_in(view.id())).await?;
+        Ok(users.iter().all(|(_, membership)| *membership != Membership::Join))
     }
 
     async fn join_here(

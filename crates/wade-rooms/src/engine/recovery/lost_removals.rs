@@ -73,8 +73,6 @@ impl Engine {
                 let (end, room) = (Some(self.mark()), &self.buffer.cache.id);
                 self.buffer.batch.set_membership(user, room, Membership::Leave, None, end);
             }
-            // No peer lets a server without a member catch up. The next join begins that afresh.
-            *self.catching_up = None;
         }
     }
 

@@ -39,7 +39,7 @@ async def story(world):
             tool("psql", "--dbname", "postgres", "--command", "ALTER DATABASE wade RENAME TO wade_old")
             tool(*create)
             tool("pg_restore", "--single-transaction", "--dbname", "wade", dump)
-            must(two, "restored")
+            must(two, "restored", "--keep-sessions")
         await two.start()
         await stand_by(one)
         alice.server = two

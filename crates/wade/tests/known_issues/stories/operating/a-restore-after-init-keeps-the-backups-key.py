@@ -24,7 +24,7 @@ async def story(world):
     if not CONTROL:
         subprocess.run([world.binary, "init", home.name, "--behind-proxy"], cwd=machine, check=True, capture_output=True)
     home.config.write_text(home.config.read_text().replace(str(home.data), str(machine / "data")))
-    must(home, "restore", backup)
+    must(home, "restore", backup, "--keep-sessions")
     await home.start()
     said = await alice.say(room, "on the new machine")
     need(await until(lambda: bob.sees(room, said), 90), "Bob did not get it")
