@@ -32,3 +32,9 @@ The five stay for a loss without a ledger.
 
 For a lost join we record a real exit, so that every kind of sync has it whenever we find out. Our first plan was a leave in the user's name, but that says that they have quit, and a peer's reminder could then no longer bring the room back.
 So it is in the name of `@_server`, with a reason. It is not noted in the ledger, or it would undo the join in a newer backup.
+
+## A join after a lost leave
+
+If the ledger shows that our last user has left a room since the copy, no plain peer lets us catch up there, and her new join waited for that. We first ended the catch-up along with the exit. Its story passed, for the wrong reason:
+the old state still counted her in, so the join was signed here, on that state. The story of a killed start, which had just been given its bans back, then showed a banned user's messages accepted in 40 of 40 rooms.
+So the room goes on signing nothing. Only the join does not wait, and is made through another server, after which peers answer again.

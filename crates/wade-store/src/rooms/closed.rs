@@ -40,13 +40,16 @@ impl Batch {
     pub fn reopen_room(&mut self, id: &RoomId) {
         self.push_at_position(
             "INSERT INTO memberships
-             SELECT user_id, room_id, membership, event_id, NULL, departure, ?2,
-                CASE WHEN is_forgotten = 1 THEN ?2 END, NULL, NULL
+             SELECT user_id, room_id, membership, event_id, NULL, departure, ?2, NULL, NULL, NULL
              FROM closed_memberships WHERE room_id = ?1
              ON CONFLICT (user_id, room_id) DO UPDATE SET
                 membership = excluded.membership, event_id = excluded.event_id, outside = NULL,
-                departure = excluded.departure, position = excluded.position,
-                forgotten = excluded.forgotten",
+                departure = excluded.departure, position = excluded.position",
+            params![id],
+        );
+        self.push(
+            "UPDATE memberships SET forgotten = position WHERE room_id = ?1 AND user_id IN
+                (SELECT user_id FROM closed_memberships WHERE room_id = ?1 AND is_forgotten = 1)",
             params![id],
         );
         self.push("DELETE FROM closed_memberships WHERE room_id = ?1", params![id]);

@@ -18,9 +18,10 @@ impl Engine {
         Ok(())
     }
 
-    /// Notes it in the ledger if `event`, which we have just signed, fills a slot that `before` may lack.
+    /// Notes it in the ledger if `event` is by one of our users, and fills a slot that `before` may lack.
     pub(crate) fn note_if_new_slot(&mut self, event: &Event, before: State) -> Result<()> {
         if let Some((slot, state_key)) = event.slot().zip(event.state_key())
+            && event.sender().server_name() == self.identity.server_name
             && before.get(&self.buffer, slot)?.is_none()
         {
             self.buffer.batch.note_new_slot(event.room_id(), event.type_name(), state_key);
