@@ -415,3 +415,27 @@ async fn a_message_from_between_two_losses_is_not_in_a_timeline_again_after_the_
 
     assert_eq!(shown, ["One", "Two", "Three", "Four"]);
 }
+
+#[tokio::test]
+async fn a_to_device_message_does_not_come_again_from_a_copy_that_is_many_starts_old() {
+    let world = World::on_sqlite();
+    let mut server = world.wade().await;
+    let ada = server.user("ada").await;
+    let key = json!({ "messages": { &ada.id: { "*": { "body": "key" } } } });
+    ada.put("/sendToDevice/org.example.key/1", key).await.ok();
+    let copy = copy_disk(&world, &mut server).await;
+    for _ in 0..17 {
+        server.crash_and_restart().await;
+        ada.create_room(json!({})).await;
+    }
+    let keys = |sync: &Value| texts(&sync["to_device"]["events"], "/content/body");
+    let first = ada.sync(None).await;
+    assert_eq!(keys(&first), ["key"]);
+    ada.sync(first["next_batch"].as_str()).await;
+    // The acknowledgement is on disk by the time a later change is.
+    ada.create_room(json!({})).await;
+
+    put_data_back(&copy, &mut server).await;
+
+    assert_eq!(keys(&ada.sync(None).await), [""; 0]);
+}
