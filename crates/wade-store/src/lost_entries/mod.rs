@@ -1,9 +1,12 @@
 //! Keeping the [ledger](crate::ledger), and asking it what the database has lost.
 
 mod acknowledgements;
+mod bridged;
 mod names_and_rooms;
+mod owed_redactions;
 mod redo;
 mod removals;
+mod slots;
 mod spent_invites;
 #[cfg(test)]
 mod tests;
@@ -14,7 +17,9 @@ use std::{
 };
 
 pub use self::{
+    bridged::BridgedEvent,
     names_and_rooms::LostJoin,
+    owed_redactions::LostRedaction,
     removals::{LostExit, LostRemovals},
 };
 use crate::{
@@ -52,6 +57,9 @@ impl Store {
         let stored: Option<Option<u64>> =
             self.value("SELECT MAX(number) FROM ledger_entries", params![])?;
         let last_number = stored.flatten().max(known.last().map(|it| it.0)).unwrap_or(0);
+        if let Err(error) = self.note_runs_in(&folder) {
+            tracing::warn!("a restore could repeat to-device messages: {error}");
+        }
         let ledger = Ledger::new(folder, file, size, last_number);
         // A takeover must not wait for the disk.
         if let Err(error) = ledger.write(&missed, false) {

@@ -2,19 +2,20 @@
 
 use std::{collections::BTreeMap, path::PathBuf};
 
-use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, UInt};
+use ruma::{
+    MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, UInt, UserId,
+};
 use wade_graph::Membership;
 
+use super::LostRedaction;
 use crate::{
     Batch, Result, Store, ledger_entry::Entry, media::MediaKey, rooms::RoomNumber, value::params,
 };
 
 #[derive(Default)]
 pub struct LostRemovals {
-    pub purged: Vec<OwnedRoomId>,
-    /// It purges those again. The rooms must not be open yet.
-    pub purge: Batch,
-    pub redacted: BTreeMap<OwnedRoomId, Vec<OwnedEventId>>,
+    pub purged: Vec<(RoomNumber, OwnedRoomId)>,
+    pub redacted: BTreeMap<OwnedRoomId, Vec<LostRedaction>>,
     /// It says that all are dealt with.
     pub done: Batch,
 }
@@ -27,22 +28,18 @@ impl Store {
         for line @ (number, entry) in &self.lost_lines(folders)? {
             match entry {
                 Entry::RoomPurged(id) => {
-                    for room in self.rooms_unchanged_without(*number, id)? {
-                        lost.purge.purge_room(room, id);
-                        // Those who were still in it get their exits from other entries.
-                        let sql = "DELETE FROM memberships WHERE room_id = ?1 AND outside IS NULL";
-                        lost.purge.push(sql, params![&**id]);
-                        lost.purged.push(id.clone());
-                    }
+                    let rooms = self.rooms_unchanged_without(*number, id)?;
+                    lost.purged.extend(rooms.into_iter().map(|room| (room, id.clone())));
                 }
-                Entry::Redacted(room, event) => {
-                    lost.redacted.entry(room.clone()).or_default().push(event.clone());
+                Entry::Redacted(room, target, sender) => {
+                    let redaction =
+                        LostRedaction { target: target.clone(), sender: sender.clone() };
+                    lost.redacted.entry(room.clone()).or_default().push(redaction);
                 }
                 _ => continue,
             }
             lost.done.keep_copy_of(line);
         }
-        lost.purge.entries.clear();
         Ok(lost)
     }
 
@@ -93,8 +90,15 @@ impl Store {
 }
 
 impl Batch {
+    /// For a purge that the ledger has already. No room may have been loaded yet.
+    pub fn purge_room_again(&mut self, number: RoomNumber, id: &RoomId) {
+        self.purge_room(number, id);
+        self.entries.pop();
+        self.remove_memberships_from_graph(id);
+    }
+
     /// Keeps a restore from showing the event again.
-    pub fn note_redaction(&mut self, room: &RoomId, target: OwnedEventId) {
-        self.entries.push(Entry::Redacted(room.to_owned(), target));
+    pub fn note_redaction(&mut self, room: &RoomId, target: OwnedEventId, sender: &UserId) {
+        self.entries.push(Entry::Redacted(room.to_owned(), target, Some(sender.to_owned())));
     }
 }

@@ -1,7 +1,7 @@
-//! Redactions and exits whose events were lost with a disk, and of which the ledger knows.
+//! Redactions, exits and state whose events were lost with a disk, and of which the ledger knows.
 
 use ruma::{OwnedEventId, UserId};
-use wade_graph::{AuthEvents, Draft, Event, Graph, Membership, Slot, Unauthorized};
+use wade_graph::{AuthEvents, Draft, Event, Graph, Membership, Slot, State, Unauthorized};
 use wade_store::LostExit;
 
 use crate::{Outside, Result, engine::Engine, redactions::is_by_same_server};
@@ -13,7 +13,18 @@ impl Engine {
             && let Some(target) = self.buffer.find(&id)?
             && (is_by_same_server(event, &*self.buffer.event(target)?) || self.may_redact(event)?)
         {
-            self.buffer.batch.note_redaction(event.room_id(), id);
+            self.buffer.batch.note_redaction(event.room_id(), id, event.sender());
+        }
+        Ok(())
+    }
+
+    /// Notes it in the ledger if `event` is by one of our users, and fills a slot that `before` may lack.
+    pub(crate) fn note_if_new_slot(&mut self, event: &Event, before: State) -> Result<()> {
+        if let Some((slot, state_key)) = event.slot().zip(event.state_key())
+            && event.sender().server_name() == self.identity.server_name
+            && before.get(&self.buffer, slot)?.is_none()
+        {
+            self.buffer.batch.note_new_slot(event.room_id(), event.type_name(), state_key);
         }
         Ok(())
     }
@@ -52,8 +63,6 @@ impl Engine {
         for id in ids {
             events.extend(self.buffer.find(id)?.map(|it| self.buffer.event(it)).transpose()?);
         }
-        // Our state must have the same content as our peers', who may not have had the redaction.
-        events.retain(|event| event.state_key().is_none() || !self.is_shared());
         self.erase_all(&events)
     }
 
