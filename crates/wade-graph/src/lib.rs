@@ -40,7 +40,8 @@ pub use self::{
     packing::PackedPdu,
     policy::PolicyServer,
     reconcile::{
-        Trust, allowed_on, cites, filled, reconcile, repeats_first_join, without_forbidden,
+        Trust, allowed_on, cites, filled, newer_entries, reconcile, repeats_first_join,
+        without_forbidden,
     },
     resolve::{Memo, Resolution, SlotResolver, resolve, resolve_partial},
     slot::{Prefix, Slot},

@@ -17,33 +17,42 @@ use crate::{
     RoomVersion, Slot, State, resolve,
 };
 
-/// How far a peer's additions are believed.
+/// What a peer is to the state that it speaks of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trust {
-    /// A witness, on the state at our join. Whatever it has that is newer than ours is taken, since
-    /// we cannot know what the room allowed in its past.
+    /// A witness, on the state at our join. Where it differs from us, that state is disputed.
     Vouched,
-    /// Any other word. An event that its own auth events allow may yet never have been in any
-    /// state, so it is taken only if it is [allowed](allowed_on) on top of ours.
+    /// Anybody else.
     Stranger,
 }
 
-/// The edits that `theirs` proves `ours` to need.
+/// The edits that `theirs` proves `ours` to need. An event that its own auth events allow may yet never have been
+/// in any state, so it is taken only if it is [allowed](allowed_on) on top of ours, whoever tells it.
 pub fn reconcile<G: GraphMut>(
     graph: &mut G,
     version: RoomVersion,
     ours: State,
     theirs: State,
-    trust: Trust,
+) -> Result<Edits, G::Error> {
+    let newer = newer_entries(graph, version, ours, theirs)?;
+    allowed_on(graph, version, ours, newer)
+}
+
+/// The entries of `theirs` that `ours` lacks, and that replace its own or win against them.
+pub fn newer_entries<G: GraphMut>(
+    graph: &mut G,
+    version: RoomVersion,
+    ours: State,
+    theirs: State,
 ) -> Result<Edits, G::Error> {
     let (mut taken, mut disputed) = (Edits::new(), Edits::new());
     for change in ours.diff(graph, theirs, Prefix::ALL)? {
         let Some(new) = change.new else { continue };
         match change.old {
-            Some(old) if replaces(graph, old, new, trust)? && !may_lose(graph, old, new)? => {
+            Some(old) if replaces(graph, old, new)? && !may_lose(graph, old, new)? => {
                 continue;
             }
-            Some(old) if !replaces(graph, new, old, trust)? => &mut disputed,
+            Some(old) if !replaces(graph, new, old)? => &mut disputed,
             _ => &mut taken,
         }
         .insert(change.slot, Some(new));
@@ -56,10 +65,7 @@ pub fn reconcile<G: GraphMut>(
             taken.insert(slot, entry);
         }
     }
-    match trust {
-        Trust::Vouched => Ok(taken),
-        Trust::Stranger => allowed_on(graph, version, ours, taken),
-    }
+    Ok(taken)
 }
 
 /// `ours`, with what a peer's state across a gap adds to it.
@@ -69,7 +75,7 @@ pub fn filled<G: GraphMut>(
     ours: State,
     theirs: State,
 ) -> Result<State, G::Error> {
-    let edits = reconcile(graph, version, ours, theirs, Trust::Stranger)?;
+    let edits = reconcile(graph, version, ours, theirs)?;
     ours.edited(graph, edits)
 }
 
@@ -137,7 +143,7 @@ pub fn allowed_on<G: Graph>(
             Some(held) if held == entry => false,
             Some(held) => {
                 is_addition(entry)
-                    || replaces(graph, entry, held, Trust::Stranger)?
+                    || replaces(graph, entry, held)?
                     || is_as_deep_and_later(&event, &*graph.event(held.event)?)
             }
             None => true,
@@ -184,7 +190,7 @@ fn replay<G: Graph>(
         passed.push(entry);
         match state.get(graph, entry.slot)? {
             // What has been replaced allows nothing more.
-            Some(held) if replaces(graph, held, entry, Trust::Stranger)? => {}
+            Some(held) if replaces(graph, held, entry)? => {}
             _ => _ = applied.insert(entry.slot, event),
         }
     }
@@ -211,21 +217,15 @@ fn in_order_of_sending(
 }
 
 /// Whether `later` came after `earlier` in their slot.
-fn replaces<G: Graph>(
-    graph: &G,
-    later: Entry,
-    earlier: Entry,
-    trust: Trust,
-) -> Result<bool, G::Error> {
+fn replaces<G: Graph>(graph: &G, later: Entry, earlier: Entry) -> Result<bool, G::Error> {
     let event = graph.event(later.event)?;
     if cites_what_it_replaces(&event) {
         return cites(graph, later, earlier);
     }
     // For the rest there is only the senders' claim. Any member can make the depths start again
-    // from nothing, so against a stranger the times must agree.
+    // from nothing, so the times must agree.
     let earlier = graph.event(earlier.event)?;
-    Ok(event.depth() > earlier.depth()
-        && (trust == Trust::Vouched || event.origin_server_ts() >= earlier.origin_server_ts()))
+    Ok(event.depth() > earlier.depth() && event.origin_server_ts() >= earlier.origin_server_ts())
 }
 
 /// Whether `ours` knew nothing of the power levels that `theirs` cites. Then it has probably crossed

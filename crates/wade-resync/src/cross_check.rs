@@ -11,7 +11,8 @@
 //! - Transactions between Wade servers carry [`digests`] from then on. One that differs has the
 //!   states compared again, with that peer.
 //!
-//! What no witness can settle is settled [`by_history`], if the room is small. If nobody can confirm
+//! Where a witness differs and cannot prove us wrong, the state is flagged for as long as that [dispute](disputes)
+//! lasts. A small room settles it [`by_history`] at once, and a large one [`by_replay`] in the background. If nobody can confirm
 //! the state at our join, or their digests differ, servers that joined later are heard [on the present one](by_present).
 //! Behind a parent that never comes there is no history, and all take the state [of one server](by_arbiter).
 
@@ -19,8 +20,10 @@ pub(crate) mod at_join;
 mod by_arbiter;
 pub(crate) mod by_history;
 mod by_present;
+mod by_replay;
 mod comparison;
 pub mod digests;
+mod disputes;
 mod driver;
 mod machine;
 mod roll_call;

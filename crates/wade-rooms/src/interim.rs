@@ -19,6 +19,10 @@ pub enum Interim {
     ForgoneEvent,
     /// A state event is held without its content, which is yet to be sought.
     StrippedEvent,
+    /// Some witness has yet to be heard on the state at our join.
+    AwaitedWitness,
+    /// A witness differs from us on a told state.
+    Disputed,
 }
 
 impl Status {
@@ -31,6 +35,8 @@ impl Status {
             (Interim::ChangeWaiting, self.has_changes_waiting),
             (Interim::ForgoneEvent, !self.forgone.is_empty()),
             (Interim::StrippedEvent, self.awaits_content()),
+            (Interim::AwaitedWitness, self.awaits_witnesses),
+            (Interim::Disputed, !self.disputes.is_empty()),
         ];
         let is_full = !self.state.is_partial();
         reasons.into_iter().filter_map(move |(reason, holds)| (is_full && holds).then_some(reason))

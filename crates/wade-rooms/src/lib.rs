@@ -20,7 +20,6 @@
 //! An event's state comes from its parents, except at a *boundary event*: one from before our join,
 //! whose parents we do not follow. There a peer must supply the state.
 
-mod additions;
 mod ancestry;
 mod blocking;
 mod by_server;
@@ -29,6 +28,7 @@ mod copy;
 mod dating;
 mod destinations;
 mod disk_shares;
+mod disputes;
 mod engine;
 mod error;
 mod expiry;
@@ -82,10 +82,11 @@ pub use self::{
     ancestry::{Descent, long_walk::LongWalk},
     copy::{Difference, ListedState, RoomCopy},
     destinations::Destinations,
+    disputes::{Dispute, Disputes},
     engine::{
         Arrival, Authenticity, Backfilled, Credence, Gap, Giver, History, JoinTemplate, KeySearch,
-        LostParents, MemberBatch, Members, Placement, Reception, Removal, SendCondition, Stop,
-        is_dummy,
+        LostParents, MemberBatch, Members, Placement, Reception, Removal, Replay, Replayed,
+        SendCondition, Stop, is_dummy,
     },
     error::{Error, PolicyRefusal, Result},
     expiry::Sweep,
@@ -109,8 +110,9 @@ pub use self::{
     tuning::{CROWD, SMALL_STATE},
     unproven::Unproven,
     view::{
-        Access, CommonDescendant, Cut, Disclosed, Excerpt, GapReach, HeadStatus, HistoryPage,
-        Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp, Missed, Order, Outgoing,
-        Scroll, Shown, StateAccess, StateBehindGap, StateIds, View, precheck::Precheck,
+        Access, CommonDescendant, Cut, Disclosed, DisputedPast, Excerpt, GapReach, HeadStatus,
+        HistoryPage, Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp, Missed, Order,
+        Outgoing, Scroll, Shown, StateAccess, StateBehindGap, StateIds, View, WalkBack,
+        precheck::Precheck,
     },
 };

@@ -75,8 +75,10 @@ impl Notifier {
             !before.state.is_partial()
                 && before.is_comparable() == now.is_comparable()
                 && Arc::ptr_eq(&before.unchecked, &now.unchecked)
+                && before.disputes.is_empty() == now.disputes.is_empty()
         };
-        if !now.state.is_partial() && !now.unchecked.is_empty() && !before.is_some_and(is_known) {
+        let has_checks = !now.unchecked.is_empty() || !now.disputes.is_empty();
+        if !now.state.is_partial() && has_checks && !before.is_some_and(is_known) {
             self.checks.mark(room);
         }
     }

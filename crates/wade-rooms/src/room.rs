@@ -1,5 +1,6 @@
 //! The handle through which a room is changed and read.
 
+mod disputes;
 mod joining;
 mod policy;
 mod receiving;

@@ -94,7 +94,7 @@ pub struct Status {
     pub unchecked: Unchecked,
     /// No descendant can stand for these in that comparison.
     pub suspects: Suspects,
-    pub additions: crate::additions::Additions,
+    pub disputes: crate::Disputes,
     pub guesses: crate::Guesses,
     /// The events that the state [does without](crate::Room::forgo).
     pub forgone: Arc<BTreeSet<EventHash>>,

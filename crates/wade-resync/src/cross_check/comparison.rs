@@ -151,7 +151,6 @@ impl Hearing {
                 && compared_with.replace(self.findings.corrected) != Some(self.findings.corrected)
                 && self.agrees(&event, theirs.clone()).await?
             {
-                self.room.confirm_additions(self.witness.clone(), theirs.clone()).await?;
                 return self.compare_if_decisive(&supplied[done..]).await;
             }
             self.compare(one).await?;
@@ -173,9 +172,7 @@ impl Hearing {
             let is_decisive = move |view: &View| -> Result<_> {
                 Ok(view.decides_who_reads(index)? || view.has_a_departed_moderator(index)?)
             };
-            let may_take_back = self.source.has_digests()
-                && self.room.watch().borrow().additions.rests_on(index, &self.witness);
-            match may_take_back || !self.is_spared(index) && self.room.read(is_decisive).await? {
+            match !self.is_spared(index) && self.room.read(is_decisive).await? {
                 true => decisive.push(one),
                 false => self.findings.answered.push(index),
             }
@@ -234,7 +231,7 @@ impl Hearing {
         let must_be_brief =
             self.source.has_digests() || self.trust == Trust::Stranger && !self.is_small;
         let is_needlessly_long = must_be_brief && matches!(*theirs, StateIds::Whole(_));
-        let (Comparison { differing, corrected, has_rejected, surplus }, heard) =
+        let (Comparison { differing, corrected, has_rejected, surplus, .. }, heard) =
             self.source.compare_state(supplied, theirs, FIRST_BYTE).await?;
         self.findings.corrected += corrected;
         let is_wasteful = differing > 0 || is_needlessly_long || heard == Heard::InPart;

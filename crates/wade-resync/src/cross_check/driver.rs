@@ -28,6 +28,7 @@ use super::{
     by_arbiter::Arbitration,
     by_history, by_present,
     comparison::{Findings, Hearing, TIMEOUT, has_small_state},
+    disputes,
     machine::{Candidate, Effect, Machine, PLAIN_PEERS_WAIT, Role},
     roll_call::RollCall,
 };
@@ -40,7 +41,7 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 const CHECK_WHILE_OUT: Duration = Duration::from_hours(1);
 /// How long a room [awaits its witnesses](wade_rooms::Status::awaits_witnesses) at most. Some are
 /// dead for good, and must not keep it closed.
-const AWAIT_WITNESSES: Duration = Duration::from_mins(2);
+pub(super) const AWAIT_WITNESSES: Duration = Duration::from_mins(2);
 /// How long the witnesses have to themselves when somebody waits, before the history is tried too.
 const HEAD_START: Duration = Duration::from_millis(500);
 /// While each witness answers within this time there is no need for a [`RollCall`].
@@ -106,6 +107,7 @@ impl Driver {
             disputes: sender,
         };
         spawn_worker("await witnesses", limit_waits_for_witnesses(room.clone()));
+        disputes::spawn(room.clone(), peer_clients.clone());
         let (machine, roll_call, forgeries, out_since, later_servers) = Default::default();
         let mut driver = Self {
             us,
@@ -149,7 +151,7 @@ impl Driver {
         }
         self.machine.observe_suspects(&status.suspects);
         self.machine.observe(Instant::now(), &status.unchecked);
-        self.machine.observe_additions(|event| status.additions.has_any_at(event));
+        self.machine.observe_disputes(|event| status.disputes.has_any_at(event));
         while let Ok(server) = self.disputes.try_recv() {
             let known = candidates.iter().find(|known| known.server == server).cloned();
             let is_member = status.destinations.contains(&server);
@@ -181,10 +183,6 @@ impl Driver {
         }
 
         let effect = self.machine.poll(Instant::now(), &candidates);
-        if effect == Effect::SettleByHistory {
-            let additions = &status.additions;
-            self.machine.hear_again(|event, server| additions.rests_on(event, server));
-        }
         let may_hold_up_a_witness = status.awaits_witnesses
             && matches!(&effect, Effect::Hear(it, _) | Effect::Settle(it) if it.role != Role::Vouched)
             && self.machine.next_witness(&candidates).is_some();
@@ -279,7 +277,7 @@ impl Driver {
                 }
                 self.machine.settled(Instant::now(), &peer, findings.corrected);
                 self.arbitration.dispute();
-                if findings.is_unresolved {
+                if findings.is_unresolved || findings.has_denied {
                     self.settle_by_history(candidates).await?;
                 }
                 return Ok(());
@@ -323,7 +321,7 @@ impl Driver {
             }
             let source = self.peer_clients.source(&self.room, server.clone());
             match by_present::hear(&source, &events, Trust::Vouched).await {
-                Ok(()) => {
+                Ok(_) => {
                     self.later_servers.insert(server.clone(), events);
                     break;
                 }

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use ruma::{OwnedServerName, ServerName};
+use ruma::OwnedServerName;
 use wade_graph::{EventIndex, Trust};
 use wade_tasks::Backoff;
 
@@ -251,20 +251,10 @@ impl Machine {
         }
     }
 
-    /// A state that `has_additions` is not its source's word, though they came before a restart or during the resync.
-    pub(super) fn observe_additions(&mut self, has_additions: impl Fn(EventIndex) -> bool) {
+    /// A state that `is_disputed` is not its source's word, though it was changed before a restart or during the resync.
+    pub(super) fn observe_disputes(&mut self, is_disputed: impl Fn(EventIndex) -> bool) {
         for (&event, case) in &mut self.cases {
-            case.source.take_if(|_| has_additions(event));
-        }
-    }
-
-    /// Where a difference is unresolved, each server that `has_added` to the state is heard again in the
-    /// next round, since it may know better by then.
-    pub(super) fn hear_again(&mut self, has_added: impl Fn(EventIndex, &ServerName) -> bool) {
-        let waiting = self.cases.iter_mut().filter(|(_, it)| it.is_unresolved && it.is_pausing);
-        for (&event, case) in waiting {
-            // Synapse never changes the state that it has for an event, and its lists are long.
-            case.heard.retain(|heard| heard.is_costly || !has_added(event, &heard.server));
+            case.source.take_if(|_| is_disputed(event));
         }
     }
 

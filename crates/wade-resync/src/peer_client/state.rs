@@ -8,7 +8,7 @@ use ruma::{EventId, api::federation::event::get_room_state};
 use tokio::time::Instant;
 use wade_graph::{Event, EventHash, EventIndex, FullState, Graph, Trust};
 use wade_keys::{Route, verify::Awaited};
-use wade_rooms::{Arrival, Comparison, Error, Lacking, Room, RoomLocks, StateIds, View};
+use wade_rooms::{Arrival, Comparison, Dispute, Error, Lacking, Room, RoomLocks, StateIds, View};
 
 use super::PeerClient;
 use crate::{
@@ -155,8 +155,38 @@ impl PeerClient {
     }
 
     /// Has the room compare the server's word on the state before `event` with the one that was
-    /// supplied.
+    /// supplied. What a witness cannot prove there is a dispute.
     pub(crate) async fn compare_state(
+        &self,
+        event: &Event,
+        state: Arc<StateIds>,
+        timeout: Duration,
+    ) -> Result<(Comparison, Heard)> {
+        let (comparison, heard) = self.correct_state(event, state, timeout).await?;
+        self.note_dispute(event.index, &comparison, heard).await?;
+        Ok((comparison, heard))
+    }
+
+    /// Opens or ends this server's dispute of the state before `event`. Only a witness can have one.
+    pub(crate) async fn note_dispute(
+        &self,
+        event: EventIndex,
+        comparison: &Comparison,
+        heard: Heard,
+    ) -> Result<()> {
+        let is_unusable = comparison.has_rejected || heard == Heard::InPart;
+        let mut dispute = (comparison.undecided_since.map(Dispute::Since))
+            .or(is_unusable.then_some(Dispute::Unusable));
+        if dispute.is_some()
+            && let Some(present) = self.room.until(|status| status.is_steady).await.state.full()
+            && self.trust(event, present).await? == Trust::Stranger
+        {
+            dispute = None;
+        }
+        Ok(self.room.note_dispute(event, self.server.clone(), dispute).await?)
+    }
+
+    async fn correct_state(
         &self,
         event: &Event,
         state: Arc<StateIds>,

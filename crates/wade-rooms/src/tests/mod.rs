@@ -3,7 +3,6 @@
 
 #![allow(clippy::disallowed_methods, reason = "these events come from no peer")]
 
-mod additions;
 mod after_an_absence;
 mod ancestry;
 mod arbiters;

@@ -193,6 +193,10 @@ impl Server {
             let (view, theirs) = (self.view(), StateIds::Whole(hashes));
             let ours = view.meta(supplied_at.index).unwrap().supplied_state.unwrap();
             let found = view.reconcile(supplied_at.index, ours, &theirs, trust).unwrap().unwrap();
+            if trust == Trust::Vouched {
+                let dispute = found.undecided_since.map(crate::Dispute::Since);
+                self.engine.note_dispute(supplied_at.index, ruma::server_name!("witness"), dispute);
+            }
             if found.differing == 0 {
                 let teller = ruma::server_name!("further");
                 self.engine.note_shared_state(supplied_at.index, teller).unwrap();

@@ -59,6 +59,11 @@ pub(crate) struct BackfillAuth<'a> {
 }
 
 impl BackfillAuth<'_> {
+    /// The same, going by what an earlier `state` says of its past, and not by the state at our join.
+    pub(super) fn as_of(self, state: State) -> Self {
+        Self { lineage: Lineage::of(state, REACH), ..self }
+    }
+
     pub(crate) fn state_before(&self, event: EventIndex) -> Option<State> {
         self.states.get(&event)?.as_ref().ok().copied()
     }

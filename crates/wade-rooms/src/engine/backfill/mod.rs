@@ -16,6 +16,7 @@ mod overflow;
 mod page;
 pub(super) mod redaction;
 mod removed_redactors;
+pub(super) mod replay;
 mod side_branches;
 pub(super) mod standing;
 pub(super) mod states;

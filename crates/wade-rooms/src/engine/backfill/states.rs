@@ -156,7 +156,7 @@ impl Engine {
 
     /// Records the verdict on `event`, and gives the state after it. Any verdict that it has had
     /// before is ignored, since that may rest on a peer's lie.
-    fn authorize_exactly(
+    pub(super) fn authorize_exactly(
         &mut self,
         auth: &mut BackfillAuth,
         event: &Event,

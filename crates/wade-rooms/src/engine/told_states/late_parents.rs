@@ -4,7 +4,7 @@
 //! The parent is no head, and nothing is authorized again before full state. So a kick in the gap would
 //! not count until then.
 
-use wade_graph::{Edits, Event, Graph, State, Trust, reconcile};
+use wade_graph::{Edits, Event, Graph, State, newer_entries};
 
 use crate::{
     Result,
@@ -43,7 +43,7 @@ impl Engine {
     /// A head may have merged a branch that overrules a change, such as its sender's demotion. So each
     /// must be allowed by `state`, either as it is or with all of them.
     fn with_changes_from(&mut self, state: State, other: State) -> Result<State> {
-        let edits = reconcile(&mut self.buffer, self.version, state, other, Trust::Vouched)?;
+        let edits = newer_entries(&mut self.buffer, self.version, state, other)?;
         let (mode, with_all) = (self.mode(), self.edit_state(state, edits.clone())?);
         let mut allowed = Edits::new();
         for entry in edits.into_values().flatten() {

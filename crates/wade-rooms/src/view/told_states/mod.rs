@@ -3,6 +3,7 @@
 mod across_a_gap;
 pub(super) mod arbiters;
 mod denials;
+pub(super) mod disputed_past;
 mod doubtful_words;
 mod future_entries;
 mod later_states;

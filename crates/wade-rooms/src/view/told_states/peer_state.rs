@@ -8,6 +8,7 @@ use wade_graph::{
 };
 use wade_store::rooms::Found;
 
+use super::disputed_past::depth_to_decide;
 use crate::{Result, View, full_state::full, join_boundary::seems_newer, scratch::Scratch};
 
 /// Beyond this many, one `/state` costs less than asking for each event.
@@ -33,14 +34,6 @@ impl StateIds {
     pub(crate) fn named(&self) -> &BTreeSet<EventHash> {
         let (Self::Whole(events) | Self::Relative { added: events, .. }) = self;
         events
-    }
-
-    pub(crate) fn has<G: Graph>(&self, graph: &G, entry: Entry) -> Result<bool, G::Error> {
-        let is_named = self.named().contains(&entry.hash);
-        let Self::Relative { base, removed, .. } = self else { return Ok(is_named) };
-        Ok(is_named
-            || !removed.contains(&entry.hash)
-                && base.state().get(graph, entry.slot)? == Some(entry))
     }
 
     pub fn without(&self, unneeded: &[EventHash]) -> Self {
@@ -91,6 +84,7 @@ pub(crate) struct Reconciled {
     pub(crate) edits: Edits,
     pub(crate) has_rejected: bool,
     pub(crate) surplus: Vec<EventIndex>,
+    pub(crate) undecided_since: Option<u64>,
 }
 
 impl View {
@@ -167,45 +161,42 @@ impl View {
         if !anachronisms.is_empty() {
             anachronisms.extend(dropped.clone());
             let thinned = ours.edited(scratch, anachronisms.clone())?;
-            let edits = reconcile(scratch, self.version(), thinned, theirs, trust)?;
+            let edits = reconcile(scratch, self.version(), thinned, theirs)?;
             let thinned = thinned.edited(scratch, edits)?;
             if self.is_harmless_to_thin(scratch, &at, ours, thinned)? {
                 dropped = anachronisms;
             }
         }
         let (differing, kept) = (changes.len(), ours.edited(scratch, dropped.clone())?);
-        let mut edits = reconcile(scratch, self.version(), kept, theirs, trust)?;
-        if trust == Trust::Stranger {
-            let regained = self.regained(ours, &at, &edits)?;
-            for entry in Vec::from_iter(edits.values().flatten().copied()) {
-                // Or it could backdate a ban that came later.
-                let event = self.event(entry.event)?;
-                let is_in_graph = self.meta(entry.event)?.log_index.is_some();
-                if seems_newer(&event, &at) || is_in_graph && event.depth() > at.depth() {
-                    edits.remove(&entry.slot);
-                }
+        let mut edits = reconcile(scratch, self.version(), kept, theirs)?;
+        let regained = self.regained(ours, &at, &edits)?;
+        for entry in Vec::from_iter(edits.values().flatten().copied()) {
+            // Or it could backdate a ban that came later.
+            let event = self.event(entry.event)?;
+            let is_in_graph = self.meta(entry.event)?.log_index.is_some();
+            if seems_newer(&event, &at) || is_in_graph && event.depth() > at.depth() {
+                edits.remove(&entry.slot);
             }
-            // The present state must allow them too, or a stranger could keep any right that it once
-            // had, such as that of joining a room which has since been closed.
-            if let Some(present) = self.status.state.full() {
-                edits = allowed_on(scratch, self.version(), present.state(), edits)?;
-            }
-            // It allowed these until a stale state took them, and we would differ from that peer for good.
-            edits.extend(regained);
-            let edited = kept.edited(scratch, edits.clone())?;
-            let edited = self.without_losers(scratch, edited, kept)?;
-            edits = kept
-                .diff(scratch, edited, Prefix::ALL)?
-                .iter()
-                .map(|it| (it.slot, it.new))
-                .collect();
         }
+        // The present state must allow them too, or a peer could keep any right that it once
+        // had, such as that of joining a room which has since been closed.
+        if let Some(present) = self.status.state.full() {
+            edits = allowed_on(scratch, self.version(), present.state(), edits)?;
+        }
+        // It allowed these until a stale state took them, and we would differ from that peer for good.
+        edits.extend(regained);
+        let edited = kept.edited(scratch, edits.clone())?;
+        let edited = self.without_losers(scratch, edited, kept)?;
+        edits =
+            kept.diff(scratch, edited, Prefix::ALL)?.iter().map(|it| (it.slot, it.new)).collect();
         let edits = Edits::from_iter(dropped.into_iter().chain(edits));
         let unsettled = changes.iter().filter(|change| !edits.contains_key(&change.slot));
         let mut surplus =
             Vec::from_iter(unsettled.filter_map(|it| Some(it.old?.event)).take(MAX_SURPLUS));
         surplus.sort();
-        Ok(Ok(Reconciled { ours, differing, edits, has_rejected, surplus }))
+        let rest = ours.edited(scratch, edits.clone())?.diff(scratch, theirs, Prefix::ALL)?;
+        let undecided_since = depth_to_decide(scratch, &rest)?;
+        Ok(Ok(Reconciled { ours, differing, edits, has_rejected, surplus, undecided_since }))
     }
 
     /// How to turn `reference` into the state that `ids` describe. Only the events that it does

@@ -5,7 +5,9 @@
 //! in the room.
 
 use ruma::{OwnedServerName, ServerName, api::Direction};
-use wade_graph::{AuthEvents, Edits, Event, Membership, Prefix, Slot, State, Trust, allowed_on};
+use wade_graph::{
+    AuthEvents, Edits, Event, EventIndex, Graph, Membership, Prefix, Slot, State, Trust, allowed_on,
+};
 use wade_store::rooms::{Display, LogIndex};
 
 use crate::{
@@ -139,6 +141,25 @@ impl View {
             }
         };
         Ok(if is_witness && self.is_at_join(event)? { Trust::Vouched } else { Trust::Stranger })
+    }
+
+    /// The witnesses whose agreement is in doubt once `teller` has changed the state before `event`.
+    pub(crate) fn to_hear_after(
+        &self,
+        teller: &ServerName,
+        event: EventIndex,
+    ) -> Result<Vec<OwnedServerName>> {
+        let mut others = Vec::new();
+        if self.is_at_join(&*self.event(event)?)? {
+            for server in
+                self.status.via.iter().cloned().chain(self.moderators_servers(MAX_MODERATORS)?)
+            {
+                if server != *teller && server != self.status.us && self.is_witness(&server)? {
+                    others.push(server);
+                }
+            }
+        }
+        Ok(others)
     }
 
     /// Whether the word of `server` alone will do for the state at a boundary event.

@@ -1,0 +1,32 @@
+//! Opening and ending [disputes](crate::Disputes).
+
+use ruma::{OwnedServerName, ServerName};
+use wade_graph::EventIndex;
+
+use crate::{Dispute, engine::Engine};
+
+impl Engine {
+    /// See [`crate::Room::note_dispute`].
+    pub(crate) fn note_dispute(&mut self, event: EventIndex, by: &ServerName, it: Option<Dispute>) {
+        let is_bound = self.supplied.disputes.parties(event).is_some_and(|all| all.contains(by));
+        let is_open = self.supplied.at().contains(&event) && !is_bound;
+        self.supplied.disputes.set(event, by, it.filter(|_| is_open));
+    }
+
+    /// A peer's word has changed the state before `event`, on which the other `witnesses` are now to be heard.
+    pub(crate) fn reopen_state(&mut self, event: EventIndex, witnesses: &[OwnedServerName]) {
+        self.supplied.disputes.reopen(event, witnesses);
+    }
+
+    /// See [`crate::Room::let_disputes_lapse`].
+    pub(crate) fn let_disputes_lapse(&mut self, witness: &ServerName) {
+        for (event, _, dispute) in
+            self.supplied.disputes.clone().iter().filter(|it| it.1 == witness)
+        {
+            self.supplied.disputes.set(event, witness, None);
+            if dispute != Dispute::Unheard {
+                self.supplied.check(event, &self.identity.server_name);
+            }
+        }
+    }
+}
