@@ -33,7 +33,7 @@ use wade_net::Transport;
 pub use wade_protocol::ExtensionMode;
 use wade_resync::{
     cross_check::{CrossChecks, digests::Digests},
-    fetch, key_revocation,
+    fetch, key_renewal, key_revocation,
     peer_client::PeerClients,
     snapshot::Snapshots,
 };
@@ -62,6 +62,8 @@ pub struct Settings {
     pub old_keys: BTreeMap<String, Base64>,
     /// Servers whose word is taken for other servers' keys.
     pub notaries: Vec<OwnedServerName>,
+    /// Whether a room's witnesses can stand in for a notary there (ruling 32).
+    pub trust_witnesses: bool,
     /// The `m.server` to publish at `/.well-known/matrix/server`.
     pub well_known: Option<OwnedServerName>,
     pub extension_mode: ExtensionMode,
@@ -105,6 +107,7 @@ impl Federation {
     ) -> wade_store::Result<Self> {
         let Settings {
             notaries,
+            trust_witnesses,
             well_known,
             extension_mode,
             catch_up_wait,
@@ -116,11 +119,14 @@ impl Federation {
         let servers = transport.servers().clone();
         let streams = Streams::new(transport.uplink().clone());
         rooms.reach_policy_servers_through(policy_servers::Client(transport.clone()));
+        if trust_witnesses {
+            rooms.trust_witnesses().await;
+        }
         let keys = KeyRing::open(
             identity.clone(),
             store.clone(),
             transport.clone(),
-            notaries,
+            wade_keys::Trusted { notaries, witnesses: trust_witnesses },
             extension_mode,
         )
         .await?;
@@ -155,6 +161,7 @@ impl Federation {
             "key revocation",
             key_revocation::supervise(rooms.clone(), peer_clients.clone()),
         );
+        spawn_service("key renewal", key_renewal::supervise(rooms.clone(), keys.clone()));
         let us = identity.server_name.clone();
         let checks = CrossChecks::start(us.clone(), rooms.clone(), peer_clients.clone());
         let digests = Digests::new(keys.clone(), rooms.clone(), checks.clone());

@@ -6,8 +6,9 @@
 //! - Only a first-hand key authenticates a request.
 //! - A second-hand key counts in that one room, and only while every witness that knows its owner
 //!   lists it. Witnesses are never counted, so one honest witness outweighs any number of liars.
-//! - A second-hand key verifies a new event only while its owner cannot be reached, and never if we
-//!   know the owner's keys first-hand and it is not among them.
+//! - A second-hand key gives no power, and verifies no new event (ruling 32). If the operator trusts the
+//!   witnesses it does both. Even then it verifies a new event only while its owner cannot be reached, and
+//!   never if we know the owner's keys first-hand and it is not among them.
 //! - An ordinary member's word counts for no key, though it may carry a witness's. Nobody's counts
 //!   for our own.
 
@@ -67,6 +68,14 @@ pub(crate) enum KeyUse {
     OldEvents,
 }
 
+/// Whose word the operator takes for other servers' keys.
+#[derive(Clone, Debug, Default)]
+pub struct Trusted {
+    pub notaries: Vec<OwnedServerName>,
+    /// Whether a room's witnesses can stand in for a notary there.
+    pub witnesses: bool,
+}
+
 /// Clones share their keys.
 #[derive(Clone)]
 pub struct KeyRing(Arc<Shared>);
@@ -74,7 +83,7 @@ pub struct KeyRing(Arc<Shared>);
 struct Shared {
     identity: Arc<Identity>,
     transport: Transport,
-    notaries: Vec<OwnedServerName>,
+    trusted: Trusted,
     extensions: Extensions,
     ring: Arc<Ring>,
     owners: Owners,
@@ -86,12 +95,12 @@ struct Shared {
 }
 
 impl KeyRing {
-    /// Loads the keys in `store`. The word of `notaries` is taken for any other server's keys.
+    /// Loads the keys in `store`.
     pub async fn open(
         identity: Arc<Identity>,
         store: Store,
         transport: Transport,
-        notaries: Vec<OwnedServerName>,
+        trusted: Trusted,
         extension_mode: ExtensionMode,
     ) -> wade_store::Result<Self> {
         let signed_until = store.read(Store::latest_date).await?;
@@ -101,7 +110,7 @@ impl KeyRing {
             queries: Queries::new(transport.clone()),
             identity,
             transport,
-            notaries,
+            trusted,
             extensions: extension_mode.extensions(),
             ring,
             owners: Owners::new(),
@@ -109,6 +118,10 @@ impl KeyRing {
             as_notary: Notary::new(),
             unknown_own_key: Once::new(),
         })))
+    }
+
+    pub(crate) fn trusts_witnesses(&self) -> bool {
+        self.0.trusted.witnesses
     }
 
     /// Takes the operator's word for a key that this server once signed with.

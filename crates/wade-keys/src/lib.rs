@@ -14,7 +14,7 @@ pub mod witnesses;
 #[cfg(any(test, fuzzing))]
 pub use self::key_ring::fuzzing;
 pub use self::{
-    key_ring::{Announced, BulkQuery, Dispute, ImportedKeys, KeyNeed, KeyQuery, KeyRing},
+    key_ring::{Announced, BulkQuery, Dispute, ImportedKeys, KeyNeed, KeyQuery, KeyRing, Trusted},
     verify::Refused,
     way_in::{Route, WayIn},
     witnesses::Witnesses,

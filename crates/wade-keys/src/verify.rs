@@ -6,6 +6,7 @@
 //! here finds the keys for it, and chooses the thread that it runs on.
 
 mod fit;
+mod second_hand;
 
 use std::{
     cell::{Cell, RefCell},
@@ -135,24 +136,19 @@ impl Verifier {
         if way.is_banned() {
             return events.iter().map(|event| Err(way.logged(event, Refused::Banned))).collect();
         }
-        let (key_use, asker) = (way.route.key_use(), way.asker());
+        let (key_use, asker) = (self.key_use(way), way.asker());
         let key = |event: &Unverified, server: &ServerName, id: &str| {
             let at = event.origin_server_ts();
             self.keys.event_key(&way.room_id, server, id, at, key_use, asker).filter(
                 |&(key, by)| {
-                    by > Provenance::Witnesses || self.fitting.allow(way, event, server, key)
+                    by > Provenance::Witnesses
+                        || self.may_try(way, event, server)
+                            && self.fitting.allow(way, event, server, key)
                 },
             )
         };
         let proves = |event: &Unverified, server: &ServerName, id: &str, provenance| {
-            if provenance > Provenance::Witnesses || event.claimed().state_key().is_none() {
-                true
-            } else if way.route.brings_state_at_join() {
-                self.keys.is_corroborated(&way.room_id, server, id, &way.origin)
-            } else {
-                // History comes from any member, so a witness's key proves no change of state in it.
-                way.route != Route::Backfill
-            }
+            provenance > Provenance::Witnesses || self.is_proof(way, event, server, id)
         };
 
         let usual = Unverified::verify_usual(events, |event, server, id| {
@@ -299,7 +295,7 @@ impl Verifier {
 
     /// Whether a key at hand meets `need` for an event that comes by `way`.
     pub fn has_key(&self, way: &WayIn, need: &KeyNeed) -> bool {
-        self.keys.meets(need, &way.room_id, way.route.key_use())
+        self.keys.meets(need, &way.room_id, self.key_use(way))
     }
 
     /// Waits for keys until the deadline of `way`. The search goes on after that, so that a slow
@@ -307,10 +303,10 @@ impl Verifier {
     pub async fn find_keys(&self, way: &WayIn, mut needs: Vec<KeyNeed>) {
         needs.retain(|need| !self.has_key(way, need));
         if !needs.is_empty() && Instant::now() < way.deadline && !way.is_banned() {
-            let (keys, copy) = (self.keys.clone(), way.clone());
+            let (keys, copy, key_use) = (self.keys.clone(), way.clone(), self.key_use(way));
             let search = spawn(async move {
                 let witnesses = copy.witnesses().await;
-                keys.search(needs, &witnesses, copy.route.key_use(), copy.asker()).await;
+                keys.search(needs, &witnesses, key_use, copy.asker()).await;
             });
             time::timeout_at(way.deadline, search).await.ok();
         }

@@ -103,6 +103,8 @@ pub struct WayIn {
     /// When its events stop waiting for keys.
     pub(crate) deadline: Instant,
     heeds_acl: bool,
+    /// Whether its events were asked for as part of the room's past.
+    pub(crate) is_before_our_join: bool,
 }
 
 impl WayIn {
@@ -115,7 +117,15 @@ impl WayIn {
     pub fn outside(route: Route, room: &RoomId, origin: &ServerName) -> Self {
         let (room_id, origin) = (room.to_owned(), origin.to_owned());
         let deadline = Instant::now() + route.key_timeout();
-        Self { route, room_id, room: None, origin, deadline, heeds_acl: true }
+        Self {
+            route,
+            room_id,
+            room: None,
+            origin,
+            deadline,
+            heeds_acl: true,
+            is_before_our_join: false,
+        }
     }
 
     /// For a room that we may or may not be in.
@@ -138,9 +148,24 @@ impl WayIn {
         Self { deadline: Instant::now(), ..self }
     }
 
+    /// The same, for history and for the events of a state that was told at our join.
+    pub fn before_our_join(self) -> Self {
+        Self { is_before_our_join: true, ..self }
+    }
+
     /// The same, for events that may show the room's state to be made up, and so its ACL too.
     pub fn despite_the_acl(self) -> Self {
         Self { heeds_acl: false, ..self }
+    }
+
+    pub(crate) fn is_during_resync(&self) -> bool {
+        self.room.as_ref().is_some_and(|room| room.watch().borrow().resync.is_some())
+    }
+
+    /// Our join names its parents, so they were not made up afterwards.
+    pub(crate) fn is_parent_of_our_join(&self, event: &Unverified) -> bool {
+        let resync = self.room.as_ref().and_then(|room| room.status().resync);
+        resync.is_some_and(|it| it.join_parents.iter().any(|id| id == event.id()))
     }
 
     /// Whether the room's ACL denies the server that gives us the events (Server-Server API,

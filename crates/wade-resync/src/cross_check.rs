@@ -25,6 +25,7 @@ mod comparison;
 pub mod digests;
 mod disputes;
 mod driver;
+mod first_hand_keys;
 mod machine;
 mod roll_call;
 #[cfg(test)]

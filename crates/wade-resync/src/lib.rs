@@ -8,6 +8,7 @@ pub mod failure;
 pub mod fetch;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
+pub mod key_renewal;
 pub mod key_revocation;
 pub mod large_answer;
 pub mod peer_client;

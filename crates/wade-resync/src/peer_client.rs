@@ -104,6 +104,7 @@ impl PeerClients {
             room: room.clone(),
             server,
             route: Route::MissingEvents,
+            is_before_our_join: false,
         }
     }
 }
@@ -115,16 +116,23 @@ pub struct PeerClient {
     pub server: OwnedServerName,
     /// By which the events in its answers come in.
     route: Route,
+    is_before_our_join: bool,
 }
 
 impl PeerClient {
     /// The same client, for events that are wanted for something else than a gap in the graph.
     pub fn by(&self, route: Route) -> Self {
-        Self { route, ..self.clients.source(&self.room, self.server.clone()) }
+        Self { route, ..self.clone() }
+    }
+
+    /// The same client, for [the room's past](WayIn::before_our_join).
+    pub fn before_our_join(&self) -> Self {
+        Self { is_before_our_join: true, ..self.clone() }
     }
 
     /// For the events of an answer that has just come.
     fn way_in(&self) -> WayIn {
-        WayIn::new(self.route, &self.room, &self.server)
+        let way = WayIn::new(self.route, &self.room, &self.server);
+        if self.is_before_our_join { way.before_our_join() } else { way }
     }
 }

@@ -67,6 +67,8 @@ pub(crate) struct Caches {
     /// Those that may fetch no more state and history.
     pub(crate) without_space: RwLock<BTreeSet<RoomNumber>>,
     pub(crate) disk_shares: disk::Shares,
+    /// See [`crate::Rooms::trust_witnesses`].
+    pub(crate) trusts_witnesses: std::sync::atomic::AtomicBool,
 }
 
 impl Caches {
@@ -100,6 +102,7 @@ impl Default for Caches {
             over_share: RwLock::default(),
             without_space: RwLock::default(),
             disk_shares: disk::Shares::default(),
+            trusts_witnesses: false.into(),
         }
     }
 }

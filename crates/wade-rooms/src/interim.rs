@@ -23,6 +23,8 @@ pub enum Interim {
     AwaitedWitness,
     /// A witness differs from us on a told state.
     Disputed,
+    /// Some event uses power under a key that neither its owner nor a notary has given.
+    UnprovenPower,
 }
 
 impl Status {
@@ -37,6 +39,7 @@ impl Status {
             (Interim::StrippedEvent, self.awaits_content()),
             (Interim::AwaitedWitness, self.awaits_witnesses),
             (Interim::Disputed, !self.disputes.is_empty()),
+            (Interim::UnprovenPower, self.unproven_power().next().is_some()),
         ];
         let is_full = !self.state.is_partial();
         reasons.into_iter().filter_map(move |(reason, holds)| (is_full && holds).then_some(reason))

@@ -108,7 +108,7 @@ pub use self::{
         Status, Tips, Unchecked,
     },
     tuning::{CROWD, SMALL_STATE},
-    unproven::Unproven,
+    unproven::{Unproven, is_own_membership_or_message},
     view::{
         Access, CommonDescendant, Cut, Disclosed, DisputedPast, Excerpt, GapReach, HeadStatus,
         HistoryPage, Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp, Missed, Order,

@@ -90,6 +90,15 @@ impl Rooms {
         self.0.policy_client.get_or_init(|| Box::new(client));
     }
 
+    /// From now on no state is flagged for resting on the witnesses' keys (ruling 32).
+    pub async fn trust_witnesses(&self) {
+        self.0.caches.trusts_witnesses.store(true, std::sync::atomic::Ordering::Relaxed);
+        for room in self.all().into_iter().filter(|it| !it.status().power_to_prove.is_empty()) {
+            // Any turn of its writer publishes a new status, and so does the reload after a failed one.
+            room.update(|_| {}).await.ok();
+        }
+    }
+
     /// Keeps what one of our users has said from everybody who was not there, or ends that.
     pub async fn set_erased(&self, user: &UserId, is_erased: bool) -> Result<()> {
         let user = user.to_owned();

@@ -109,6 +109,7 @@ pub struct Status {
     pub to_backfill: Vec<u32>,
     pub forgeries: Forgeries,
     pub unproven: Arc<crate::Unproven>,
+    pub(crate) power_to_prove: Arc<BTreeSet<EventIndex>>,
     pub(crate) restrictions: crate::restrictions::Restrictions,
     pub(crate) seals: crate::seal::Seals,
     /// How many events wait for others.
@@ -162,6 +163,12 @@ impl Status {
     /// Whether the servers in reach are yet to be asked for some [stripped](Self::stripped) event.
     pub fn awaits_content(&self) -> bool {
         self.stripped.values().any(|search| *search == ContentSearch::Due)
+    }
+
+    /// The events that use power, and count only on the witnesses' word (ruling 32).
+    pub fn unproven_power(&self) -> impl Iterator<Item = EventIndex> {
+        let counts = |it: &_| !self.unproven.unlisted.contains(it) && !self.forgeries.contains(it);
+        self.power_to_prove.iter().copied().filter(counts)
     }
 
     /// Loose ends wait for the resync, which brings most of what their events cite.

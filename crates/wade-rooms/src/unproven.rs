@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use wade_graph::EventIndex;
+use wade_graph::{EventIndex, Pdu};
 
 /// A room's unproven events.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,5 +20,13 @@ impl Unproven {
 
     pub fn unlisted(&self) -> &BTreeSet<EventIndex> {
         &self.unlisted
+    }
+}
+
+/// Whether `event` needs no power over anybody else. Only for these is a second-hand key enough (ruling 32).
+pub fn is_own_membership_or_message(event: &Pdu) -> bool {
+    match event.state_key() {
+        Some(_) => event.target() == Some(event.sender()),
+        None => !event.is_redaction(),
     }
 }

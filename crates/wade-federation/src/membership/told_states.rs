@@ -89,6 +89,7 @@ impl ToldStates {
 
 /// The server's word on the state before `event`, asked for anew.
 pub(super) async fn learn_state(source: &PeerClient, event: &EventId) -> Result<FullState> {
-    let state = source.learn_state(event, &Precedent::default(), STATE_TIMEOUT).await?;
+    let state =
+        source.before_our_join().learn_state(event, &Precedent::default(), STATE_TIMEOUT).await?;
     state.map_err(|why| Failure::bad_answer(&source.server, why))
 }

@@ -172,7 +172,7 @@ impl KeyRing {
 
     /// Takes the notaries' word for `needs`, and calls `on_answer` after each of them.
     pub(super) async fn ask_notaries(&self, needs: &[KeyNeed], asker: Asker, on_answer: impl Fn()) {
-        let mut answers = self.query(needs, &self.0.notaries, Wanted::TheseKeys);
+        let mut answers = self.query(needs, &self.0.trusted.notaries, Wanted::TheseKeys);
         while let Some(Ok((_, documents))) = answers.join_next().await {
             for Document { server, keys, .. } in documents {
                 self.0.ring.update_for(asker, &server, |held| {

@@ -154,7 +154,7 @@ impl World {
             self.us.clone(),
             store,
             transport,
-            self.notaries.clone(),
+            super::Trusted { notaries: self.notaries.clone(), witnesses: true },
             ExtensionMode::Plain,
         )
         .await

@@ -43,10 +43,7 @@ impl FittingKeys {
         key: VerifyKey,
     ) -> bool {
         let Some(room) = room_to_fit(way) else { return true };
-        // Our join names its parents, so they were not made up afterwards.
-        let resync = room.status().resync;
-        resync.is_some_and(|it| it.join_parents.iter().any(|id| id == event.id()))
-            || self.0.contains_key(&entry(room, server, key))
+        way.is_parent_of_our_join(event) || self.0.contains_key(&entry(room, server, key))
     }
 }
 

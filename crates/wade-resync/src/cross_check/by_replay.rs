@@ -170,7 +170,7 @@ async fn tell(
     let event = witness.room.read(move |view| view.event(index)).await?;
     let ids = witness.state_ids(event.id(), FIRST_BYTE).await?;
     let state = match agreed {
-        None => witness.assemble(event.id(), &ids, FIRST_BYTE).await?.ok(),
+        None => witness.before_our_join().assemble(event.id(), &ids, FIRST_BYTE).await?.ok(),
         agreed => agreed,
     };
     let Some(state) = state else { return Ok(None) };

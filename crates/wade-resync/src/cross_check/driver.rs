@@ -28,7 +28,7 @@ use super::{
     by_arbiter::Arbitration,
     by_history, by_present,
     comparison::{Findings, Hearing, TIMEOUT, has_small_state},
-    disputes,
+    disputes, first_hand_keys,
     machine::{Candidate, Effect, Machine, PLAIN_PEERS_WAIT, Role},
     roll_call::RollCall,
 };
@@ -107,6 +107,7 @@ impl Driver {
             disputes: sender,
         };
         spawn_worker("await witnesses", limit_waits_for_witnesses(room.clone()));
+        spawn_worker("first-hand keys", first_hand_keys::seek(room.clone(), peer_clients.clone()));
         disputes::spawn(room.clone(), peer_clients.clone());
         let (machine, roll_call, forgeries, out_since, later_servers) = Default::default();
         let mut driver = Self {

@@ -166,7 +166,7 @@ impl PeerClient {
         page: RawPage,
         is_wanted: impl Fn(&Pdu) -> bool,
     ) -> Result<History> {
-        let (source, room) = (self.by(Route::Backfill), &self.room);
+        let (source, room) = (self.by(Route::Backfill).before_our_join(), &self.room);
         let links = Vec::from_iter(page.links());
         let ids = Vec::from_iter(links.iter().map(|link| link.id.clone()));
         let (mut disowned, mut bare, mut wanted) = (page.rejected, Vec::new(), Vec::new());

@@ -261,7 +261,7 @@ impl PeerClient {
         timeout: Duration,
         attempt: impl Fn(Arc<StateIds>) -> F + Sync,
     ) -> Result<(T, Heard)> {
-        let source = self.by(Route::State);
+        let source = self.by(Route::State).before_our_join();
         let outcome = match source.supply(event, &state, timeout, || attempt(state.clone())).await?
         {
             Ok(outcome) => return Ok((outcome, Heard::InFull)),

@@ -7,7 +7,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use http::StatusCode;
-use ruma::{api::federation::event::get_event, events::TimelineEventType};
+use ruma::{OwnedServerName, api::federation::event::get_event, events::TimelineEventType};
 use serde_json::Value;
 use wade_graph::{Event, EventIndex, FullState, Graph, Membership, Slot, Unverified};
 use wade_keys::{
@@ -33,12 +33,7 @@ impl PeerClient {
         let (way, unproven) = (self.way_in(), self.room.status().unproven);
         let (verifier, mut spoiled) = (&self.clients.verifier, Vec::new());
         for some in Vec::from_iter(unproven.unlisted().iter().copied()).chunks(BATCH) {
-            let some = some.to_vec();
-            let read = move |view: &View| -> Result<_> {
-                let events = some.into_iter().map(|index| view.event(index));
-                Ok(as_received(view, events.collect::<Result<_, _>>()?))
-            };
-            let (_, copies): (Vec<_>, Vec<_>) = self.room.read(read).await?.into_iter().unzip();
+            let copies = self.copies_of(some.to_vec()).await?;
             let outcomes = verifier.verify(&way, copies.clone()).await;
             let mut proven = Vec::new();
             for (copy, outcome) in copies.into_iter().zip(outcomes) {
@@ -92,6 +87,21 @@ impl PeerClient {
         Ok(())
     }
 
+    /// Proves the [events that use power](wade_rooms::Status::unproven_power) whose keys can now be had first-hand.
+    /// Gives the servers of the rest.
+    pub(crate) async fn prove_power(&self) -> Result<BTreeSet<OwnedServerName>> {
+        let (verifier, mut keyless) = (&self.clients.verifier, BTreeSet::new());
+        for some in Vec::from_iter(self.room.status().unproven_power()).chunks(BATCH) {
+            let copies = self.copies_of(some.to_vec()).await?;
+            let unproven = verifier.unproven_first_hand(self.room.id(), copies.clone()).await;
+            keyless.extend(unproven.iter().map(|it| it.claimed_sender().server_name().to_owned()));
+            let way = self.by(Route::StateAtJoin).way_in().despite_the_acl().without_waiting();
+            let outcomes = verifier.verify(&way, copies).await.into_iter().flatten();
+            self.room.store_outliers(outcomes.filter(|it| it.is_proven()).collect()).await?;
+        }
+        Ok(keyless)
+    }
+
     /// Asks for the doubtful events from which the room's states descend, and judges them as new
     /// events. That is what we would have done, had we been in the room when they were sent, so a
     /// witness that merely lacks one no longer keeps it out. Says whether all have passed.
@@ -107,7 +117,7 @@ impl PeerClient {
                 Err(failure) => return Err(failure),
             }
         }
-        let (way, mut proven) = (self.by(Route::BetterCopy).way_in(), 0);
+        let (way, mut proven) = (self.by(Route::BetterCopy).before_our_join().way_in(), 0);
         for copy in self.clients.verifier.verify(&way, copies).await.into_iter().flatten() {
             if let Some(event) = doubtful.iter().find(|event| event.hash() == copy.hash()) {
                 tracing::info!(room = %self.room.id(), event = %event.id(), "its key has turned up");
@@ -155,6 +165,15 @@ impl PeerClient {
             self.reject(event, "nobody can prove it, and this witness does not have it").await?;
         }
         Ok(!unproven.is_empty())
+    }
+
+    /// The stored `events`, as a peer would send them.
+    async fn copies_of(&self, events: Vec<EventIndex>) -> Result<Vec<Unverified>> {
+        let read = move |view: &View| -> Result<_> {
+            let events = events.into_iter().map(|index| view.event(index));
+            Ok(as_received(view, events.collect::<Result<_, _>>()?))
+        };
+        Ok(self.room.read(read).await?.into_iter().map(|(_, copy)| copy).collect())
     }
 
     async fn reject(&self, event: &Event, why: &str) -> Result<()> {

@@ -78,9 +78,9 @@ fn another_servers_date_moves_none_of_ours() {
 fn the_date_of_an_unproven_event_in_our_name_moves_none_of_ours() {
     let (mut server, mut model) = set_back(23);
     let made_up = model.heads().remove(0);
-    let made_up = server.view().find(&made_up).unwrap().unwrap().index;
-    server.engine.note_unproven(made_up);
-    server.engine.list_unproven(&[made_up]);
+    let made_up = server.view().find(&made_up).unwrap().unwrap();
+    server.engine.note_unproven(&made_up);
+    server.engine.list_unproven(&[made_up.index]);
 
     let leave = leaves(&mut server, &mut model, ADA);
 

@@ -300,6 +300,7 @@ impl Federation {
         let conduct = wade_federation::Settings {
             old_keys: source.take("federation.old_keys")?.unwrap_or_default(),
             notaries: source.take("federation.notaries")?.unwrap_or_default(),
+            trust_witnesses: source.take("federation.trust_witnesses")?.unwrap_or(false),
             well_known: source.take("federation.well_known")?,
             catch_up_wait: Duration::from_millis(wait_ms.into()),
             restored_wait: Duration::from_secs(restored_wait_s.into()),

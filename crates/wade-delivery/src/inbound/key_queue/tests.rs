@@ -21,8 +21,13 @@ async fn queue_and_room(folder: &Path) -> (KeyQueue, Room) {
     let first = vec![Draft::membership(&ada, &ada, Membership::Join, Default::default())];
     let room = rooms.create(VERSION, ada, Default::default(), first).await.unwrap();
     let transport = Transport::new(us.clone(), Default::default()).unwrap();
-    let keys =
-        KeyRing::open(us.clone(), store.clone(), transport.clone(), vec![], Default::default());
+    let keys = KeyRing::open(
+        us.clone(),
+        store.clone(),
+        transport.clone(),
+        Default::default(),
+        Default::default(),
+    );
     let (keys, snapshots) = (keys.await.unwrap(), Snapshots::new(us, folder, 0));
     let verifier = Verifier::new(keys.clone());
     let peers = PeerClients::new(store.clone(), transport, keys, verifier, snapshots, folder);

@@ -55,8 +55,13 @@ async fn room_and_peers(settings: Settings) -> (Room, PeerClients, tempfile::Tem
     let store = Store::open_in(folder.path()).unwrap();
     let room = left_room_with_a_gap(&Rooms::open(store.clone(), us.clone()).await.unwrap()).await;
     let transport = Transport::new(us.clone(), settings).unwrap();
-    let keys =
-        KeyRing::open(us.clone(), store.clone(), transport.clone(), vec![], Default::default());
+    let keys = KeyRing::open(
+        us.clone(),
+        store.clone(),
+        transport.clone(),
+        Default::default(),
+        Default::default(),
+    );
     let (keys, snapshots) = (keys.await.unwrap(), Snapshots::new(us, folder.path(), 0));
     let verifier = Verifier::new(keys.clone());
     let peers = PeerClients::new(store, transport, keys, verifier, snapshots, folder.path());

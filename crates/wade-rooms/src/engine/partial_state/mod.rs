@@ -11,4 +11,5 @@ mod sealing;
 pub(super) mod unchecked_auth;
 pub(super) mod unconfirmed_auth;
 pub(crate) mod unproven;
+pub(super) mod unproven_power;
 mod untold_auth;

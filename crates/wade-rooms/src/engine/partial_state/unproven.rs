@@ -29,10 +29,11 @@ impl Engine {
             || self.confirmation.is_refuted()
     }
 
-    pub(crate) fn note_unproven(&mut self, event: EventIndex) {
+    pub(crate) fn note_unproven(&mut self, event: &Event) {
         let unproven = Arc::make_mut(&mut self.unproven);
-        unproven.all.insert(event);
-        unproven.unlisted.insert(event);
+        unproven.all.insert(event.index);
+        unproven.unlisted.insert(event.index);
+        self.note_if_it_uses_power(event);
     }
 
     /// Whether we cannot tell that we signed `join`, which is in the name of one of our users. If it is
@@ -53,6 +54,7 @@ impl Engine {
         let unproven = Arc::make_mut(&mut self.unproven);
         unproven.all.remove(&event);
         unproven.unlisted.remove(&event);
+        self.forget_unproven_power(event);
         if copy.body() == Body::Intact {
             self.buffer.restore(event, Pdu::clone(copy))?;
         }

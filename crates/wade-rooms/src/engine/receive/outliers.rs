@@ -100,7 +100,7 @@ impl Engine {
         let (body, is_proven) = (event.body(), event.is_proven());
         let event = self.buffer.add_event(event.into_pdu(), auth, body, demand)?;
         if !is_proven {
-            self.note_unproven(event.index);
+            self.note_unproven(&event);
         }
         if let Err(why) = by_auth_events {
             tracing::debug!(event = %event.id(), "rejected by its own auth events: {why}");

@@ -32,6 +32,7 @@ async fn init_and_serve_make_a_server_whose_first_user_is_its_admin() {
 
         let mut serve = wade(&folder, "serve");
         serve
+            .env("WADE_FEDERATION__NOTARIES", "[]")
             .env("WADE_CLIENT__LISTEN", ports[0].address().to_string())
             .env("WADE_FEDERATION__LISTEN", ports[1].address().to_string())
             .env("WADE_ACME__DIRECTORY", format!("https://{}/nobody", ports[2].address()));

@@ -1,0 +1,40 @@
+//! Seeking the keys for which a room's state is flagged, from their owners and the notaries (ruling 32).
+
+use std::{collections::BTreeSet, time::Duration};
+
+use tokio::time;
+use wade_rooms::{Room, Status};
+
+use super::machine::BACKOFF;
+use crate::peer_client::PeerClients;
+
+/// How many servers a warning names.
+const NAMED: usize = 10;
+
+pub(super) async fn seek(room: Room, peer_clients: PeerClients) {
+    let source = peer_clients.source(&room, room.status().us);
+    let (mut status, mut pause) = (room.watch(), Duration::ZERO);
+    let mut reported = BTreeSet::new();
+    let is_due = |it: &Status| it.is_comparable() && it.unproven_power().next().is_some();
+    while status.wait_for(is_due).await.is_ok() {
+        let participation = room.status().log_end.participation();
+        match source.prove_power().await {
+            Ok(keyless) if keyless.is_subset(&reported) => {}
+            Ok(keyless) => {
+                let (count, some) = (keyless.len(), Vec::from_iter(keyless.iter().take(NAMED)));
+                tracing::warn!(
+                    room = %room.id(), count, ?some,
+                    "its state rests on keys that neither these servers nor a notary give, and is flagged as interim \
+                     until one does; see `federation.notaries` and `federation.trust_witnesses`"
+                );
+                reported = keyless;
+            }
+            Err(failure) => tracing::warn!(room = %room.id(), "no keys were sought: {failure}"),
+        }
+        pause = BACKOFF.after(pause);
+        let has_rejoined = status.wait_for(|it| it.log_end.participation() != participation);
+        if time::timeout(pause, has_rejoined).await.is_ok() {
+            pause = Duration::ZERO;
+        }
+    }
+}
