@@ -19,8 +19,10 @@
 pub(crate) mod at_join;
 mod by_arbiter;
 pub(crate) mod by_history;
+mod by_members;
 mod by_present;
 mod by_replay;
+mod claimed_levels;
 mod comparison;
 pub mod digests;
 mod disputes;
@@ -34,7 +36,10 @@ mod tests;
 use std::{collections::HashMap, time::Duration};
 
 use ruma::{OwnedRoomId, OwnedServerName};
-use tokio::{sync::mpsc, time};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time,
+};
 use wade_rooms::{Room, Rooms};
 use wade_tasks::spawn_service;
 
@@ -48,6 +53,8 @@ const HEAR_WITNESSES: Duration = Duration::from_secs(2);
 enum Request {
     Dispute(OwnedServerName),
     Hurry,
+    /// It is answered once the members have been heard, if they must be.
+    Admit(oneshot::Sender<()>),
 }
 
 /// A handle on the checks that run in the background.
@@ -75,6 +82,20 @@ impl CrossChecks {
         }
         time::timeout(HEAR_WITNESSES, room.until(|status| !status.awaits_witnesses)).await.is_ok()
     }
+
+    /// The same before a server is let in. If the witnesses have stayed silent, [members](by_members) are heard too.
+    pub async fn hear_before_admitting(&self, room: &Room) -> bool {
+        let hear_all = async {
+            if !self.hear_witnesses(room).await {
+                return false;
+            } else if room.status().state.is_partial() || room.status().unchecked.is_empty() {
+                return true;
+            }
+            let (heard, answer) = oneshot::channel();
+            self.0.send((room.clone(), Request::Admit(heard))).await.is_ok() && answer.await.is_ok()
+        };
+        time::timeout(HEAR_WITNESSES, hear_all).await == Ok(true)
+    }
 }
 
 async fn supervise(
@@ -95,6 +116,7 @@ async fn supervise(
             Some((room, request)) = requests.recv() => match request {
                 Request::Dispute(peer) => driver_of(room).dispute(peer),
                 Request::Hurry => driver_of(room).hurry(),
+                Request::Admit(heard) => driver_of(room).hear_members(heard),
             },
         }
     }

@@ -2,6 +2,7 @@
 
 mod backlogs;
 mod chunks;
+mod claimed_levels;
 mod content_recovery;
 mod credence;
 mod handover;

@@ -25,6 +25,8 @@ pub enum Interim {
     Disputed,
     /// Some event uses power under a key that neither its owner nor a notary has given.
     UnprovenPower,
+    /// One witness says that some power levels were redacted, and the others have yet to be asked.
+    ClaimedRedaction,
 }
 
 impl Status {
@@ -40,6 +42,7 @@ impl Status {
             (Interim::AwaitedWitness, self.awaits_witnesses),
             (Interim::Disputed, !self.disputes.is_empty()),
             (Interim::UnprovenPower, self.unproven_power().next().is_some()),
+            (Interim::ClaimedRedaction, self.has_unweighed_claim()),
         ];
         let is_full = !self.state.is_partial();
         reasons.into_iter().filter_map(move |(reason, holds)| (is_full && holds).then_some(reason))

@@ -84,9 +84,9 @@ pub use self::{
     destinations::Destinations,
     disputes::{Dispute, Disputes},
     engine::{
-        Arrival, Authenticity, Backfilled, Credence, Gap, Giver, History, JoinTemplate, KeySearch,
-        LostParents, MemberBatch, Members, Placement, Reception, Removal, Replay, Replayed,
-        SendCondition, Stop, is_dummy,
+        Arrival, Authenticity, Backfilled, Claim, ClaimedLevels, Credence, Gap, Giver,
+        HeardOnLevels, History, JoinTemplate, KeySearch, LostParents, MemberBatch, Members,
+        Placement, Reception, Removal, Replay, Replayed, SendCondition, Stop, is_dummy,
     },
     error::{Error, PolicyRefusal, Result},
     expiry::Sweep,

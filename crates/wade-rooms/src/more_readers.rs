@@ -1,9 +1,9 @@
 //! Whether a peer's word on a state lets in readers whom the event's known parents keep out.
 
-use ruma::events::StateEventType;
+use ruma::{ServerName, events::StateEventType};
 use wade_graph::{
-    Edits, Entry, GraphMut, HistoryVisibility, Membership, Prefix, RoomState, RoomVersion, Slot,
-    State, filled,
+    Edits, Entry, FullState, Graph, GraphMut, HistoryVisibility, Membership, Prefix, RoomState,
+    RoomVersion, Slot, State, filled,
 };
 
 use crate::full_state::full;
@@ -33,6 +33,25 @@ pub(crate) fn edits_to_close<G: GraphMut>(
     if setting(told)? > setting(possible)? {
         let slot = Slot::of(StateEventType::RoomHistoryVisibility);
         edits.insert(slot, possible.get(&*graph, slot)?);
+    }
+    Ok(edits)
+}
+
+/// The edits after which `told` opens nothing that `other`, a second word on the same state, closes. They change
+/// only the history visibility and the members on `server`, so that a lie in `other` rejects nobody else's events.
+pub(crate) fn edits_to_allow_no_more<G: Graph>(
+    graph: &G,
+    told: FullState,
+    other: FullState,
+    server: &ServerName,
+) -> Result<Edits, G::Error> {
+    let mut changes = other.state().diff(graph, told.state(), Prefix::server(server))?;
+    changes.retain(|it| access(it.new) > access(it.old));
+    let mut edits = Edits::from_iter(changes.iter().map(|it| (it.slot, it.old)));
+    let setting = |state| HistoryVisibility::in_state(graph, RoomState::Full(state));
+    if setting(told)? > setting(other)? {
+        let slot = Slot::of(StateEventType::RoomHistoryVisibility);
+        edits.insert(slot, other.state().get(graph, slot)?);
     }
     Ok(edits)
 }

@@ -77,8 +77,10 @@ impl Notifier {
                 && Arc::ptr_eq(&before.unchecked, &now.unchecked)
                 && before.disputes.is_empty() == now.disputes.is_empty()
         };
-        let has_checks =
-            !now.unchecked.is_empty() || !now.disputes.is_empty() || !now.power_to_prove.is_empty();
+        let has_checks = !now.unchecked.is_empty()
+            || !now.disputes.is_empty()
+            || !now.power_to_prove.is_empty()
+            || !now.claimed_levels.is_empty();
         if !now.state.is_partial() && has_checks && !before.is_some_and(is_known) {
             self.checks.mark(room);
         }

@@ -101,6 +101,7 @@ pub struct Status {
     /// The state events that we hold without their content, and that are to be sought whole.
     pub stripped: Arc<BTreeMap<EventIndex, ContentSearch>>,
     pub(crate) has_doubtful_levels: bool,
+    pub claimed_levels: crate::ClaimedLevels,
     /// The state is full, but some witness has yet to be heard on the state at our join. That may lack
     /// a ban or a stricter history visibility, so we let no server in, and share no history.
     pub awaits_witnesses: bool,
@@ -169,6 +170,11 @@ impl Status {
     pub fn unproven_power(&self) -> impl Iterator<Item = EventIndex> {
         let counts = |it: &_| !self.unproven.unlisted.contains(it) && !self.forgeries.contains(it);
         self.power_to_prove.iter().copied().filter(counts)
+    }
+
+    /// Whether the other witnesses are yet to be asked about some [claimed levels](Self::claimed_levels).
+    pub fn has_unweighed_claim(&self) -> bool {
+        self.claimed_levels.values().any(|claim| !claim.is_weighed)
     }
 
     /// Loose ends wait for the resync, which brings most of what their events cite.

@@ -189,7 +189,7 @@ impl Resident {
         origin: &ServerName,
     ) -> Result<()> {
         let is_in = room.watch().borrow().destinations.contains(origin);
-        if is_in || self.cross_checks.hear_witnesses(room).await {
+        if is_in || self.cross_checks.hear_before_admitting(room).await {
             Ok(())
         } else {
             Err(still_joining())
@@ -208,6 +208,7 @@ impl Resident {
         record_request(&self.rooms, room.id(), origin).await;
         check_version(&room, &request.ver)?;
         self.hear_witnesses_before_letting_in(&room, origin).await?;
+        check_no_ban_is_disputed(&room, user)?;
         let content = restricted::vouch_for(&self.rooms, &room, user, us).await?;
         let event = self.template(&room, user, Membership::Join, content).await?;
         Ok(fast_join::Offer { room_version: Some(room.version().id()), event, key_hints: None })
@@ -258,6 +259,9 @@ impl Resident {
             return Err(MatrixError::bad_json("The event is not about its sender").into());
         }
         let user = event.sender.clone();
+        if is_join {
+            check_no_ban_is_disputed(&room, &user)?;
+        }
         if is_join && !room.read(move |view| view.is_joined(&user)).await? {
             require_caught_up(&room).await?;
         }
@@ -278,6 +282,11 @@ impl Resident {
         self.keys.keep(room.id(), event.sender().server_name());
         Ok((room, event))
     }
+}
+
+/// A witness has shown a ban that only the history can bear out. Another resident can decide meanwhile.
+fn check_no_ban_is_disputed(room: &Room, user: &UserId) -> Result<()> {
+    if room.watch().borrow().disputes.may_ban(user) { Err(still_joining()) } else { Ok(()) }
 }
 
 fn check_version(room: &Room, supported: &[RoomVersionId]) -> Result<()> {

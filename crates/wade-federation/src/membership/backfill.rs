@@ -464,7 +464,12 @@ impl Remote {
                 Stop::Visibility | Stop::Ancestors | Stop::Disputed => {
                     let giver = server.clone();
                     let servers = room.read(move |view| view.tellers_for(participation, giver));
-                    self.told_state(room, &mut tellers, servers.await?, &event).await
+                    match self.told_state(room, &mut tellers, servers.await?, &event).await {
+                        Ok(Some(told)) => {
+                            self.with_second_word(room, &mut tellers, &event, told).await.map(Some)
+                        }
+                        untold => untold,
+                    }
                 }
             };
             let state = match state {

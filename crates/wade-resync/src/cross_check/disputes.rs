@@ -48,7 +48,7 @@ async fn follow_all(room: Room, peer_clients: PeerClients) {
                 followed.insert(witness.clone());
                 following.push(follow(peer_clients.source(&room, witness)));
             }
-            Some(witness) = following.next() => _ = followed.remove(&witness),
+            Some(witness) = following.next() => drop(followed.take(&witness)),
         }
     }
 }
@@ -93,7 +93,7 @@ async fn hear(witness: &PeerClient, disputes: Vec<(EventIndex, Dispute)>) -> Res
     let (room, server) = (&witness.room, &witness.server);
     for (index, dispute) in disputes {
         if !hear_on(witness, index, dispute).await? {
-            room.note_dispute(index, server.clone(), None).await?;
+            room.note_dispute(index, server.clone(), None, Vec::new()).await?;
         } else if room.status().disputes.get(index, server).is_some() {
             break;
         }

@@ -14,19 +14,21 @@ use futures_util::future::OptionFuture;
 use rand::seq::{IteratorRandom, SliceRandom};
 use ruma::OwnedServerName;
 use tokio::{
-    sync::{Notify, mpsc, watch},
+    sync::{Notify, mpsc, oneshot, watch},
     time,
 };
 use wade_graph::{EventIndex, Trust};
 use wade_keys::Witnesses;
 use wade_protocol::Extension;
 use wade_rooms::{Forgeries, MAX_MODERATORS, Result, Room, Unchecked, View};
-use wade_tasks::spawn_worker;
+use wade_tasks::{spawn, spawn_worker};
 
 use super::{
     MAX_DISPUTES,
     by_arbiter::Arbitration,
-    by_history, by_present,
+    by_history,
+    by_members::MembersWord,
+    by_present, claimed_levels,
     comparison::{Findings, Hearing, TIMEOUT, has_small_state},
     disputes, first_hand_keys,
     machine::{Candidate, Effect, Machine, PLAIN_PEERS_WAIT, Role},
@@ -52,6 +54,7 @@ pub(super) struct Handle {
     news: Arc<Notify>,
     is_hurried: Arc<AtomicBool>,
     try_history: Arc<Notify>,
+    members: MembersWord,
     arbitration: Arc<Arbitration>,
     disputes: mpsc::Sender<OwnedServerName>,
 }
@@ -68,6 +71,16 @@ impl Handle {
         self.wake();
     }
 
+    pub(super) fn hear_members(&self, mut answer: oneshot::Sender<()>) {
+        let members = self.members.clone();
+        spawn(async move {
+            tokio::select! {
+                () = members.heard() => drop(answer.send(())),
+                () = answer.closed() => {}
+            }
+        });
+    }
+
     pub(super) fn dispute(&self, peer: OwnedServerName) {
         self.disputes.try_send(peer).ok();
         self.wake();
@@ -80,6 +93,7 @@ pub(super) struct Driver {
     peer_clients: PeerClients,
     machine: Machine,
     roll_call: RollCall,
+    members: MembersWord,
     arbitration: Arc<Arbitration>,
     forgeries: Forgeries,
     out_since: Option<Instant>,
@@ -99,7 +113,9 @@ impl Driver {
             try_history_in_a_hurry(room.clone(), peer_clients.clone(), try_history.clone());
         spawn_worker("history in a hurry", history);
         let arbitration = Arbitration::spawn(room.clone(), peer_clients.clone());
+        let members = MembersWord::spawn(room.clone(), peer_clients.clone());
         let handle = Handle {
+            members: members.clone(),
             news: news.clone(),
             is_hurried: is_hurried.clone(),
             try_history,
@@ -108,6 +124,7 @@ impl Driver {
         };
         spawn_worker("await witnesses", limit_waits_for_witnesses(room.clone()));
         spawn_worker("first-hand keys", first_hand_keys::seek(room.clone(), peer_clients.clone()));
+        spawn_worker("claimed levels", claimed_levels::follow(room.clone(), peer_clients.clone()));
         disputes::spawn(room.clone(), peer_clients.clone());
         let (machine, roll_call, forgeries, out_since, later_servers) = Default::default();
         let mut driver = Self {
@@ -116,6 +133,7 @@ impl Driver {
             peer_clients,
             machine,
             roll_call,
+            members,
             arbitration,
             forgeries,
             out_since,
@@ -142,6 +160,7 @@ impl Driver {
             || self.out_since.is_some_and(|it| it.elapsed() > CHECK_WHILE_OUT)
         {
             self.roll_call = RollCall::default();
+            self.members.observe(None);
             self.news.notified().await;
             return Ok(());
         }
@@ -168,6 +187,10 @@ impl Driver {
                 .into_iter()
                 .for_each(|it| self.machine.dispute(it));
         }
+
+        let lacks_a_witness = self.machine.awaits_a_witness(&candidates)
+            && !self.machine.has_two_witnesses(&candidates);
+        self.members.observe(lacks_a_witness.then(|| status.log_end.participation()));
 
         let is_hurried = self.is_hurried.swap(false, Relaxed);
         if status.awaits_witnesses && self.has_heard_enough(&candidates).await? {

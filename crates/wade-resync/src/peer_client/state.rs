@@ -183,7 +183,10 @@ impl PeerClient {
         {
             dispute = None;
         }
-        Ok(self.room.note_dispute(event, self.server.clone(), dispute).await?)
+        Ok(self
+            .room
+            .note_dispute(event, self.server.clone(), dispute, comparison.unproven_bans.clone())
+            .await?)
     }
 
     async fn correct_state(
@@ -289,6 +292,7 @@ impl PeerClient {
 
         let attempt = || async {
             self.room.hear_on_levels(state.clone(), self.server.clone()).await?;
+            self.weigh_claimed_levels(false).await?;
             attempt().await
         };
         let mut outcome = attempt().await?;

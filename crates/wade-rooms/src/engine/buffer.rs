@@ -299,13 +299,11 @@ impl WriteBuffer {
         self.mark_event(levels, |it| it.is_stripped = !it.is_stripped)
     }
 
-    pub(super) fn note_stripped_in_absence(&mut self, levels: &Event) -> Result<()> {
-        self.batch.set_room_field(
-            self.cache.number,
-            &stripped_in_absence_field(levels.index),
-            &true,
-        );
-        self.mark_event(levels, |it| it.is_stripped = true)
+    pub(super) fn note_stripped_in_absence(&mut self, levels: &Event, were: bool) -> Result<()> {
+        let field = stripped_in_absence_field(levels.index);
+        self.batch.set_room_field(self.cache.number, &field, &were);
+        let has_redaction = self.cache.times_stripped_or_restored(levels.index)? % 2 == 1;
+        self.mark_event(levels, |it| it.is_stripped = were || has_redaction)
     }
 
     pub(super) fn vouch_for(&mut self, levels: &Event) -> Result<()> {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use ruma::OwnedServerName;
-use wade_graph::{EventIndex, Resolution, resolve};
+use wade_graph::{EventIndex, Resolution, Slot, resolve};
 
 use super::Room;
 use crate::{
@@ -12,17 +12,20 @@ use crate::{
 };
 
 impl Room {
-    /// Records where `witness` stands on the state before `event`. `None` ends its dispute.
+    /// Records where `witness` stands on the state before `event`, and the `bans` that only it has there. `None` ends its dispute.
     pub async fn note_dispute(
         &self,
         event: EventIndex,
         witness: OwnedServerName,
         dispute: Option<Dispute>,
+        bans: Vec<Slot>,
     ) -> Result<()> {
-        if self.status.borrow().disputes.get(event, &witness) == dispute {
+        if self.status.borrow().disputes.get(event, &witness) == dispute
+            && (dispute.is_none() || bans.is_empty())
+        {
             return Ok(());
         }
-        self.update(move |engine| engine.note_dispute(event, &witness, dispute)).await
+        self.update(move |engine| engine.note_dispute(event, &witness, dispute, bans)).await
     }
 
     /// Ends the disputes of a `witness` that has fallen silent. Those states are cross-checked again, in case it returns.

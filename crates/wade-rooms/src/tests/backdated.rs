@@ -389,7 +389,6 @@ fn a_true_message_beside_the_ban_and_our_join_is_shown() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a lost ancestor lets backdated messages in")]
 fn a_banned_users_backdated_messages_stay_hidden_though_an_ancestor_of_our_join_is_lost() {
     let Story { model, mut server, backdated, .. } = story();
     backdated.iter().for_each(|id| server.push(&model, id));
@@ -399,10 +398,7 @@ fn a_banned_users_backdated_messages_stay_hidden_though_an_ancestor_of_our_join_
     server.engine.pass_lost_history(1).unwrap();
     scroll_back(&mut server, &model, 0);
 
-    assert!(
-        count_shown(&server, &backdated) == 0,
-        "known issue: a lost ancestor lets backdated messages in"
-    );
+    assert!(count_shown(&server, &backdated) == 0, "a lost ancestor lets backdated messages in");
 }
 
 #[test]

@@ -284,7 +284,6 @@ fn a_witness_takes_out_a_later_leave_that_is_beside_our_join_too() {
 
 /// The states at the parents would tell it from a true join that the resident has hidden.
 #[test]
-#[should_panic(expected = "known issue: a witness adds an event with old auth events")]
 fn a_witness_cannot_add_a_join_under_older_rules_to_the_state_at_our_join() {
     let mut model = room();
     let while_public = model.heads();
@@ -304,7 +303,7 @@ fn a_witness_cannot_add_a_join_under_older_rules_to_the_state_at_our_join() {
     let state = server.whole(&model, server.engine.status().state.known());
     assert!(
         state.values().all(|id| *id != backdated),
-        "known issue: a witness adds an event with old auth events"
+        "a witness adds an event with old auth events"
     );
 }
 

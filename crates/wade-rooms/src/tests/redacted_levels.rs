@@ -313,7 +313,6 @@ fn only_after_an_absence_and_on_a_third_servers_word_do_levels_count_as_redacted
 
 /// The levels' own server was never away, and would have had their redaction.
 #[test]
-#[should_panic(expected = "known issue: one witness has the levels count as redacted")]
 fn one_witness_does_not_strip_the_levels_against_the_word_of_their_own_server() {
     let mut model = Model::new(RoomVersion::V10, 1);
     model.add(member(MALLORY, MALLORY, "join"));
@@ -335,5 +334,5 @@ fn one_witness_does_not_strip_the_levels_against_the_word_of_their_own_server() 
     server.run();
 
     let counts = counts(&server, &model, &invite);
-    assert!(!counts, "known issue: one witness has the levels count as redacted");
+    assert!(!counts, "one witness has the levels count as redacted");
 }

@@ -195,7 +195,12 @@ impl Server {
             let found = view.reconcile(supplied_at.index, ours, &theirs, trust).unwrap().unwrap();
             if trust == Trust::Vouched {
                 let dispute = found.undecided_since.map(crate::Dispute::Since);
-                self.engine.note_dispute(supplied_at.index, ruma::server_name!("witness"), dispute);
+                self.engine.note_dispute(
+                    supplied_at.index,
+                    ruma::server_name!("witness"),
+                    dispute,
+                    found.unproven_bans,
+                );
             }
             if found.differing == 0 {
                 let teller = ruma::server_name!("further");

@@ -1,8 +1,8 @@
 //! An old event is held back if it is [unanchored](super::anchors) and its sender is shut out.
 //!
 //! That is what soft failure does to an event that is pushed under full state. This rule covers those
-//! that come earlier, or as history. To lose a true message is worse than to show a false one. So it
-//! is shown after all once it is anchored, once its sender is let in, or if we can no longer tell.
+//! that come earlier, or as history. It is shown after all once it is anchored, or once its sender is
+//! let in. That an ancestor of our join is lost anchors nothing, or whoever withholds one could have it shown.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -41,7 +41,7 @@ pub(crate) struct Backdated {
 
 #[derive(Default, Serialize, Deserialize)]
 struct Lists {
-    /// The participations in which backfill has followed the join's ancestry without a break.
+    /// The participations in which backfill follows the join's ancestry. An older build gave that up at a loss.
     traced: BTreeSet<u32>,
     held_back: BTreeMap<Slot, BTreeSet<EventIndex>>,
 }
@@ -71,18 +71,6 @@ impl Engine {
 
     pub(super) fn traces_ancestry(&self, participation: u32) -> bool {
         self.backdated.lists.traced.contains(&participation)
-    }
-
-    /// An ancestor of our join is lost, and any old event may be one of its own.
-    pub(super) fn stop_tracing_ancestry(&mut self, participation: u32) -> Result<()> {
-        if self.traces_ancestry(participation) {
-            self.backdated.lists.traced.remove(&participation);
-            let listed = Vec::from_iter(self.backdated.lists.held_back.values().flatten().copied());
-            for index in self.unexpired(listed)? {
-                self.release_unless_backdated(&*self.buffer.event(index)?)?;
-            }
-        }
-        Ok(())
     }
 
     /// Whether this rule hides `event`, which would be shown otherwise. A hidden redaction would not

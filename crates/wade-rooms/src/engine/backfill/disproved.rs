@@ -1,7 +1,7 @@
 //! Checking the states of earlier pages by those of the next, from which they must follow.
 //!
-//! Either may be one server's lie. So where they differ the stricter counts, and no verdict changes
-//! (ruling 16, who reads follows from a state).
+//! Either may be one server's lie. So where they differ the stricter counts: for who reads (ruling 16), and for
+//! whether a message is shown at all.
 
 use std::ops::Range;
 
@@ -10,7 +10,12 @@ use wade_graph::{Graph, RoomState};
 use wade_store::rooms::{Display, LogIndex, LogRow};
 
 use super::{history::History, states::MOST_DERIVED};
-use crate::{Result, engine::Engine, full_state::full, more_readers::edits_to_close};
+use crate::{
+    Result,
+    engine::{Engine, display::Finding},
+    full_state::full,
+    more_readers::edits_to_close,
+};
 
 /// The rows that are checked after every page. The rest are only if one of these is wrong.
 const NEAREST: usize = 32;
@@ -51,6 +56,15 @@ impl Engine {
             if self.is_same_state(told, derived)? {
                 continue;
             }
+            let event = self.buffer.event(row.event)?;
+            if row.display != Display::Hidden
+                && event.state_key().is_none()
+                && auth.is_allowed.get(&row.event) == Some(&false)
+            {
+                self.reconcile(&event, Finding::Exact { is_allowed: false })?;
+                has_changed = true;
+            }
+            let Some(row) = self.buffer.log_row(row.log_index)? else { continue };
             let mut edits = edits_to_close(&mut self.buffer, self.version, derived, told)?;
             // What a peer omits removes nothing.
             edits.retain(|_, entry| entry.is_some());

@@ -39,9 +39,6 @@ impl Engine {
     /// See [`crate::Room::pass_lost_history`].
     pub(crate) fn pass_lost_history(&mut self, participation: u32) -> Result<bool> {
         let gap = self.gap(participation)?;
-        if gap.lacks_an_ancestor() {
-            self.stop_tracing_ancestry(participation)?;
-        }
         let has_changed = self.give_overflow_a_turn(participation)?;
         let Some(oldest) = self.buffer.log_row(gap.oldest)? else { return Ok(has_changed) };
         let (reached, mut beyond) = (self.buffer.event(oldest.event)?.depth(), Vec::new());

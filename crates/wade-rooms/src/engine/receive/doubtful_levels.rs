@@ -165,8 +165,7 @@ impl Engine {
             if let Some(levels) = self.levels_to_strip_for(&event)?
                 && (!is_its_own(&event) || is_its_own(&levels))
             {
-                self.buffer.note_stripped_in_absence(&levels)?;
-                self.reconsider_restored(levels.index)?;
+                self.claim_redaction(&levels, witness)?;
             }
             if !is_its_own(&event) {
                 self.vouch_if_doubtful(&event)?;

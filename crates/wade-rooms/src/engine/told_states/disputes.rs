@@ -1,16 +1,23 @@
 //! Opening and ending [disputes](crate::Disputes).
 
 use ruma::{OwnedServerName, ServerName};
-use wade_graph::EventIndex;
+use wade_graph::{EventIndex, Slot};
 
 use crate::{Dispute, engine::Engine};
 
 impl Engine {
     /// See [`crate::Room::note_dispute`].
-    pub(crate) fn note_dispute(&mut self, event: EventIndex, by: &ServerName, it: Option<Dispute>) {
+    pub(crate) fn note_dispute(
+        &mut self,
+        event: EventIndex,
+        by: &ServerName,
+        it: Option<Dispute>,
+        bans: Vec<Slot>,
+    ) {
         let is_bound = self.supplied.disputes.parties(event).is_some_and(|all| all.contains(by));
         let is_open = self.supplied.at().contains(&event) && !is_bound;
         self.supplied.disputes.set(event, by, it.filter(|_| is_open));
+        self.supplied.disputes.note_bans(bans.into_iter().filter(|_| is_open && it.is_some()));
     }
 
     /// A peer's word has changed the state before `event`, on which the other `witnesses` are now to be heard.

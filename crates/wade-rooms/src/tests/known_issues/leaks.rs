@@ -45,7 +45,6 @@ fn a_false_state_at_a_page_opens_no_message_once_the_next_page_has_disproved_it(
 
 /// The giver tells a state without the ban, which the next page has.
 #[test]
-#[should_panic(expected = "known issue: a page's giver has a rejected message shown")]
 fn a_long_history_lacks_a_rejected_message_though_the_pages_giver_stands_by_it() {
     let mut model = room();
     let membership = [model.add(member(MALLORY, MALLORY, "join"))];
@@ -72,7 +71,7 @@ fn a_long_history_lacks_a_rejected_message_though_the_pages_giver_stands_by_it()
 
     let shown = server.shown(Display::Quiet);
     assert!(shown.contains(&reply));
-    assert!(!shown.contains(&spam[0]), "known issue: a page's giver has a rejected message shown");
+    assert!(!shown.contains(&spam[0]), "a page's giver has a rejected message shown");
 }
 
 /// The guess is settled as after two minutes of silent witnesses.

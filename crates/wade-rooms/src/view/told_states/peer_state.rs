@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wade_graph::{
-    Edits, Entry, EventHash, EventIndex, FullState, Graph, Listed, Prefix, Slot, State, Trust,
-    allowed_on, reconcile,
+    Edits, Entry, EventHash, EventIndex, FullState, Graph, Listed, Membership, Prefix, Slot, State,
+    Trust, allowed_on, reconcile,
 };
 use wade_store::rooms::Found;
 
@@ -85,6 +85,7 @@ pub(crate) struct Reconciled {
     pub(crate) has_rejected: bool,
     pub(crate) surplus: Vec<EventIndex>,
     pub(crate) undecided_since: Option<u64>,
+    pub(crate) unproven_bans: Vec<Slot>,
 }
 
 impl View {
@@ -196,7 +197,18 @@ impl View {
         surplus.sort();
         let rest = ours.edited(scratch, edits.clone())?.diff(scratch, theirs, Prefix::ALL)?;
         let undecided_since = depth_to_decide(scratch, &rest)?;
-        Ok(Ok(Reconciled { ours, differing, edits, has_rejected, surplus, undecided_since }))
+        let bans =
+            rest.iter().filter(|it| it.new.and_then(|new| new.membership) == Some(Membership::Ban));
+        let unproven_bans = bans.map(|it| it.slot).collect();
+        Ok(Ok(Reconciled {
+            ours,
+            differing,
+            edits,
+            has_rejected,
+            surplus,
+            undecided_since,
+            unproven_bans,
+        }))
     }
 
     /// How to turn `reference` into the state that `ids` describe. Only the events that it does
