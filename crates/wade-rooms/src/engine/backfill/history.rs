@@ -132,11 +132,6 @@ impl Gap {
             < MOST_UNASKED
     }
 
-    /// Whether it still lacks a known ancestor of our join.
-    pub(super) fn lacks_an_ancestor(&self) -> bool {
-        self.ancestry.includes_any(&self.frontier)
-    }
-
     fn branch(&self, id: OwnedEventId) -> Branch {
         Branch::V1 { is_ancestor: self.ancestry.includes_any(std::slice::from_ref(&id)), id }
     }
