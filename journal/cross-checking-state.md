@@ -1,6 +1,6 @@
 # No peer's word for a state is taken alone
 
-Who is heard, and what a stranger may add, [have since been narrowed](what-a-peers-state-may-change.md).
+Who is heard, and what a stranger may add, [have since been narrowed](what-a-peers-state-may-change.md). A witness may now add no more than a stranger, and [the rest is a dispute](disputed-states.md).
 
 ## The problem
 

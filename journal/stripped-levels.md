@@ -39,3 +39,12 @@ That holds only for levels from before our present join, and only if we have bee
 The resident's word alone counts for what our join cites. At first any levels did that came as outliers while we were out, and each doubtful event then made the state a guess, which no longer replaced a lie. The random test of gaps found both, in 7 of 59 seeds.
 A witness that lies so has us accept invites which others reject, until the levels are replaced, and no honest one undoes that.
 Clients are still shown the levels as they were sent, if the redaction [came without its target](bugs/a-redaction-without-its-target-was-not-applied.md).
+
+## One witness is not enough
+
+The rule above let one witness have invites count that the levels forbid. Its state is now only a claim, and we ask the levels' own server and the other witnesses for that event.
+A server that still serves it whole has no such redaction. Their own server decides, since it could redact them anyway. Failing that, every witness that answers must serve them stripped.
+Their own server is asked again until it answers, and a later word undoes an earlier one.
+
+Going by the other witnesses' states was the first idea. But a short answer names only what differs, and a state from before the invite lacks it too, so an omission says nothing.
+What our own join cites still counts at once on the resident's word, and is asked about like the rest.

@@ -12,7 +12,8 @@ use crate::{
     peer_client::{PeerClient, PeerClients},
 };
 
-const SERVERS_TO_TRY: usize = 8;
+/// After so many servers, only those are tried that are known to be alive.
+const TRIED_UNSEEN: usize = 8;
 /// From how many events we go back on one server. Twenty full pages need fewer.
 const MAX_ASKED: usize = 200;
 const ASKED_AT_ONCE: usize = 10;
@@ -24,7 +25,10 @@ pub(crate) async fn derive_supplied_states(
     room: &Room,
     servers: impl Iterator<Item = &OwnedServerName>,
 ) -> wade_rooms::Result<()> {
-    for server in servers.take(SERVERS_TO_TRY) {
+    for (tried, server) in servers.enumerate() {
+        if tried >= TRIED_UNSEEN && !peer_clients.transport.is_alive(server) {
+            continue;
+        }
         match fetch_history(&peer_clients.source(room, server.clone())).await {
             Ok(Remaining::Nothing) => break,
             Ok(Remaining::Some) => {}

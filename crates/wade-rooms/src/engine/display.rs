@@ -66,7 +66,9 @@ impl Engine {
         if matches!(finding, Finding::Exact { is_allowed: false }) {
             self.forget_held_back(event)?;
         }
-        Ok(is_allowed && !self.holds_back(event)?)
+        let is_void =
+            !self.join.is_partial() && self.redacts_state_beside_its_senders_removal(event)?;
+        Ok(is_allowed && !is_void && !self.holds_back(event)?)
     }
 
     /// Withdraws or reinstates `event`, if it has a row that says otherwise than it should.

@@ -401,6 +401,35 @@ fn a_banned_users_backdated_messages_stay_hidden_though_an_ancestor_of_our_join_
     assert!(count_shown(&server, &backdated) == 0, "a lost ancestor lets backdated messages in");
 }
 
+/// There are more of them than are looked up whenever the state changes.
+#[test]
+fn the_held_back_messages_of_the_last_of_300_banned_users_are_shown_once_that_user_is_back() {
+    let mut model = room();
+    let users = Vec::from_iter((0..300).map(|number| format!("@user{number}:far")));
+    users.iter().for_each(|user| _ = model.add(member(user, user, "join")));
+    let fork = model.heads();
+    users.iter().for_each(|user| _ = model.add(member(FOUNDER, user, "ban")));
+    let trunk = model.heads();
+    let said =
+        Vec::from_iter(users.iter().map(|it| model.add_after(message(it, "Hi"), &fork, &[])));
+    let mut server = joined(&mut model, &trunk);
+    let join = [model.order.last().unwrap().clone()];
+    said.iter().for_each(|id| server.push(&model, id));
+    server.resync(&model);
+    scroll_back(&mut server, &model, 0);
+    assert_eq!(count_shown(&server, &said), 0);
+
+    let mut last = join;
+    for user in [&users[0], &users[299]] {
+        for draft in [member(FOUNDER, user, "leave"), member(user, user, "join")] {
+            last = [model.add_after(draft, &last, &[])];
+            server.push(&model, &last[0]);
+        }
+    }
+
+    assert_eq!(count_shown(&server, &said), 2);
+}
+
 #[test]
 fn what_a_banned_user_has_deleted_beside_their_ban_stays_deleted() {
     for scrolls_first in [false, true] {

@@ -20,6 +20,7 @@ mod crowds;
 mod dating;
 mod disclosure;
 mod display;
+mod disputes;
 mod doubtful_words;
 mod early_messages;
 mod expiry;

@@ -12,6 +12,7 @@ use super::{
     server::Server,
 };
 use crate::engine::Demand;
+use crate::{HeardOnLevels, Interim};
 
 /// The founder sends levels with the first of `fields`, and then a moderator with the second.
 fn change_counts(version: RoomVersion, fields: [Value; 2], is_redacted: [bool; 2]) -> bool {
@@ -311,9 +312,8 @@ fn only_after_an_absence_and_on_a_third_servers_word_do_levels_count_as_redacted
     }
 }
 
-/// The levels' own server was never away, and would have had their redaction.
-#[test]
-fn one_witness_does_not_strip_the_levels_against_the_word_of_their_own_server() {
+/// A witness that has sent neither the levels nor the invite has it in its state.
+fn back_and_told_of_an_invite_that_the_levels_forbid() -> (Server, Model, OwnedEventId) {
     let mut model = Model::new(RoomVersion::V10, 1);
     model.add(member(MALLORY, MALLORY, "join"));
     let mut levels = model.levels(FOUNDER, json!({MALLORY: 50}));
@@ -328,11 +328,39 @@ fn one_witness_does_not_strip_the_levels_against_the_word_of_their_own_server() 
     server.push(&model, &invite);
 
     let truth = model[&invite].after.values().filter_map(|id| EventHash::of(id));
-    let lie = truth.clone().chain(EventHash::of(&invite)).collect();
+    let lie = truth.chain(EventHash::of(&invite)).collect();
     server.engine.hear_on_levels(&lie, "far".try_into().unwrap()).unwrap();
+    server.run();
+    (server, model, invite)
+}
+
+/// The levels' own server was never away, and would have had their redaction.
+#[test]
+fn one_witness_does_not_strip_the_levels_against_the_word_of_their_own_server() {
+    let (mut server, model, invite) = back_and_told_of_an_invite_that_the_levels_forbid();
+
+    let truth = model[&invite].after.values().filter_map(|id| EventHash::of(id));
     server.engine.hear_on_levels(&truth.collect(), "hub".try_into().unwrap()).unwrap();
     server.run();
 
     let counts = counts(&server, &model, &invite);
     assert!(!counts, "one witness has the levels count as redacted");
+}
+
+#[test]
+fn levels_count_as_redacted_on_every_witnesses_word_until_their_own_server_says_otherwise() {
+    let (mut server, model, invite) = back_and_told_of_an_invite_that_the_levels_forbid();
+    let levels = *server.engine.status().claimed_levels.keys().next().unwrap();
+    assert!(server.engine.status().why_interim().any(|it| it == Interim::ClaimedRedaction));
+
+    for (are_redacted, heard) in
+        [(true, HeardOnLevels::Witnesses), (false, HeardOnLevels::OwnServer)]
+    {
+        server.engine.decide_on_levels(levels, are_redacted, heard).unwrap();
+        server.run();
+        assert_eq!(counts(&server, &model, &invite), are_redacted);
+        server.restart();
+        assert_eq!(counts(&server, &model, &invite), are_redacted);
+    }
+    assert!(server.engine.status().claimed_levels.is_empty());
 }

@@ -94,6 +94,33 @@ fn a_topics_redaction_that_crosses_its_senders_ban_has_one_outcome_in_either_ord
     assert_eq!(outcomes_for_a_topic(|_| member(FOUNDER, BOB, "ban")), [true; 2]);
 }
 
+#[test]
+fn a_members_redaction_of_its_own_state_that_crosses_its_ban_is_void_by_every_route() {
+    for route in ["first", "second", "history", "history under partial state"] {
+        let mut model = room();
+        let early = (!route.starts_with("history")).then(|| ada_joins(&mut model));
+        let start = model.order.len();
+        let fork = [model.add(member(BOB, BOB, "join"))];
+        let redaction = redact(&mut model, BOB, &fork[0]);
+        let mut order = [redaction, model.add_after(member(FOUNDER, BOB, "ban"), &fork, &[])];
+        order.rotate_left((route == "second").into());
+        chatter(&mut model);
+        let mut server = early.unwrap_or_else(|| ada_joins(&mut model));
+        if route == "history under partial state" {
+            scroll_back(&mut server, &model);
+        }
+        server.resync(&model);
+
+        if !route.starts_with("history") {
+            fork.iter().chain(&order).for_each(|id| server.push(&model, id));
+            follow(&mut server, &model, start);
+        }
+        scroll_back(&mut server, &model);
+
+        assert!(!is_redacted(&server, &fork[0]), "{route}");
+    }
+}
+
 /// Mallory redacts one topic before her ban, and the next topic and a message beside it. Gives those three.
 fn redactions_around_a_ban(model: &mut Model, banner: &str) -> [OwnedEventId; 3] {
     let targets = [topic(FOUNDER, "Spam"), topic(FOUNDER, "Lathes"), message(FOUNDER, "Oops")];

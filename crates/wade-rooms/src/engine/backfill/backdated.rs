@@ -23,9 +23,12 @@ use crate::{
     redactions::backdated_field,
 };
 
-/// Each is looked up when the state changes. What is not listed comes back only by being anchored.
+/// Each is looked up when the state changes. The rest are gone through when somebody is let in.
 const MOST_SENDERS: usize = 256;
 const MOST_PER_SENDER: usize = 1000;
+/// One turn of that goes through so many events at most, and weighs so many that are held back.
+const PASSED_IN_A_TURN: u32 = 16_384;
+const WEIGHED_IN_A_TURN: usize = 128;
 
 pub(crate) struct Backdated {
     /// The events that nothing else hides.
@@ -37,6 +40,10 @@ pub(crate) struct Backdated {
     lists: Saved<Lists>,
     /// The current state that they were last checked against.
     checked: Option<State>,
+    /// Whether the lists have ever had no room for an event.
+    has_unlisted: Saved<bool>,
+    /// Where the search of those goes on. A restart begins it again.
+    unsearched: Option<EventIndex>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -48,10 +55,30 @@ struct Lists {
 
 impl Backdated {
     pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
-        let lists = Saved::load(cache, "backdated")?;
+        let lists = Saved::<Lists>::load(cache, "backdated")?;
+        let mut has_unlisted = Saved::<bool>::load(cache, "has unlisted backdated events")?;
+        // An older build did not note it.
+        if !*has_unlisted
+            && (lists.held_back.len() >= MOST_SENDERS
+                || lists.held_back.values().any(|it| it.len() >= MOST_PER_SENDER))
+        {
+            *has_unlisted = true;
+        }
         let [held_back, carried_over, soft_failed] =
             ["held back", "hidden before", "soft-failed before"].map(Flags::named);
-        Ok(Self { held_back, carried_over, soft_failed, lists, checked: None })
+        Ok(Self {
+            held_back,
+            carried_over,
+            soft_failed,
+            lists,
+            checked: None,
+            has_unlisted,
+            unsearched: None,
+        })
+    }
+
+    pub(crate) fn has_work(&self) -> bool {
+        self.unsearched.is_some()
     }
 }
 
@@ -61,6 +88,7 @@ impl Part for Backdated {
         self.carried_over.save(cache, batch);
         self.soft_failed.save(cache, batch);
         self.lists.save(cache, batch);
+        self.has_unlisted.save(cache, batch);
     }
 }
 
@@ -87,6 +115,8 @@ impl Engine {
         };
         if has_room {
             self.backdated.lists.held_back.entry(sender).or_default().insert(event.index);
+        } else if !*self.backdated.has_unlisted {
+            *self.backdated.has_unlisted = true;
         }
         Ok(!event.is_redaction())
     }
@@ -161,7 +191,18 @@ impl Engine {
     /// Shows the events of those whom the current state no longer shuts out.
     pub(crate) fn review_held_back(&mut self) -> Result<()> {
         let state = self.current.state();
-        if self.join.is_partial() || self.backdated.checked.replace(state) == Some(state) {
+        if self.join.is_partial() {
+            self.backdated.unsearched = None;
+            return Ok(());
+        }
+        let checked = self.backdated.checked.replace(state);
+        if *self.backdated.has_unlisted
+            && checked.map_or(Ok(true), |old| self.lets_somebody_in(old, state))?
+        {
+            self.backdated.unsearched = Some(EventIndex(0));
+        }
+        self.search_unlisted()?;
+        if checked == Some(state) {
             return Ok(());
         }
         let listed = self.backdated.lists.held_back.iter();
@@ -183,6 +224,23 @@ impl Engine {
                 self.anchor_if_a_members(&event)?;
                 self.release_unless_backdated(&event)?;
             }
+        }
+        Ok(())
+    }
+
+    /// Takes one turn through the events that are held back, listed or not.
+    fn search_unlisted(&mut self) -> Result<()> {
+        let Some(start) = self.backdated.unsearched else { return Ok(()) };
+        let all = self.buffer.events_end();
+        let end = all.min(EventIndex(start.0.saturating_add(PASSED_IN_A_TURN)));
+        let mut events = self.backdated.held_back.within(&self.buffer.cache, start..end)?;
+        let next = events.get(WEIGHED_IN_A_TURN).copied().unwrap_or(end);
+        events.truncate(WEIGHED_IN_A_TURN);
+        self.backdated.unsearched = Some(next).filter(|&next| next < all);
+        for index in self.unexpired(events)? {
+            let event = self.buffer.event(index)?;
+            self.anchor_if_a_members(&event)?;
+            self.release_unless_backdated(&event)?;
         }
         Ok(())
     }

@@ -433,7 +433,7 @@ impl Engine {
                 }
                 let in_force = levels.pass(&self.buffer, &event)?;
                 if self.claims_power_to_redact(&event)? {
-                    self.weigh_old_redaction(&event, in_force)?;
+                    self.weigh_redaction(&event, in_force)?;
                 }
                 if !gap.ancestry.includes(&event) {
                     self.note_old(&event)?;

@@ -15,7 +15,7 @@ pub(super) mod lineage;
 mod overflow;
 mod page;
 pub(super) mod redaction;
-mod removed_redactors;
+pub(super) mod removed_redactors;
 pub(super) mod replay;
 mod side_branches;
 pub(super) mod standing;

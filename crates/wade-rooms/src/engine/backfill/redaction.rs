@@ -43,19 +43,6 @@ impl Engine {
         self.record_lateness(redaction, is_too_late)
     }
 
-    /// The same for history, where nothing soft-fails. Those who were there have hidden a state event's
-    /// redaction that [crossed its sender's removal](super::removed_redactors).
-    pub(super) fn weigh_old_redaction(
-        &mut self,
-        redaction: &Event,
-        in_force: Levels,
-    ) -> Result<()> {
-        let is_too_late = self.is_too_late(redaction, in_force)?
-            || !self.join.is_partial()
-                && self.redacts_state_beside_its_senders_removal(redaction)?;
-        self.record_lateness(redaction, is_too_late)
-    }
-
     fn record_lateness(&mut self, redaction: &Event, is_too_late: bool) -> Result<()> {
         let (room, field) = (self.cache().number, too_late_field(redaction.index));
         let (was, row) =

@@ -1,12 +1,15 @@
 //! Redactions of state events that have crossed their sender's kick or ban, and came first.
 //!
 //! Had they come second, they would have soft-failed. The state must be the same everywhere, so they
-//! soft-fail now, and come back like any other event if the removal loses.
+//! soft-fail now, and come back like any other event if the removal loses. One test decides, whoever the sender is
+//! and whether the redaction came as news or as history.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use ruma::events::StateEventType;
-use wade_graph::{AuthEvents, Change, Event, EventIndex, Graph, Membership, Slot, State};
+use wade_graph::{AuthEvents, Change, Event, EventIndex, Graph, Membership, Slot};
 
 use crate::{
     Display, Result,
@@ -14,43 +17,65 @@ use crate::{
     engine::{Engine, display::Finding, receive::soft_failure::is_removal},
 };
 
+/// The redactions that name a state event, or an event that we lacked. A removal then costs only those of its user.
+#[derive(Default)]
+pub(crate) struct StateRedactions {
+    /// The events before this one have been looked at.
+    listed_until: u32,
+    by_sender: BTreeMap<Slot, BTreeSet<EventIndex>>,
+}
+
 impl Engine {
-    /// The current state has gone from `old` by `change`, which may put a moderator out.
-    pub(crate) fn withdraw_redactions_crossed_by(
-        &mut self,
-        change: &Change,
-        old: State,
-    ) -> Result<()> {
+    /// The current state has had a `change`, which may put a user out.
+    pub(crate) fn withdraw_redactions_crossed_by(&mut self, change: &Change) -> Result<()> {
         let Some((join, exit)) = change.old.zip(change.new) else { return Ok(()) };
-        if join.membership != Some(Membership::Join) || exit.membership == Some(Membership::Join) {
+        if join.membership != Some(Membership::Join)
+            || !is_removal(&*self.buffer.event(exit.event)?)
+        {
             return Ok(());
         }
-        let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
-        let levels = slots.into_iter().filter_map(|slot| old.event(&self.buffer, slot).transpose());
-        let levels = levels.collect::<Result<AuthEvents>>()?;
-        match levels.may_redact(self.version, self.buffer.event(join.event)?.sender()) {
-            true => self.withdraw_crossed_redactions(),
-            false => Ok(()),
-        }
+        self.list_state_redactions()?;
+        let own = self.state_redactions.by_sender.get(&change.slot).cloned();
+        self.withdraw_if_crossed(own.unwrap_or_default())
     }
 
-    /// Looks at every redaction since our join.
+    /// The same for every user.
     pub(crate) fn withdraw_crossed_redactions(&mut self) -> Result<()> {
-        let Some(join) = self.buffer.log_row(self.log.start())? else { return Ok(()) };
-        let room = self.cache().number;
-        let mut events = BTreeSet::<EventIndex>::from_iter(
-            self.cache().store.redactions_since(room, join.event)?,
-        );
+        self.list_state_redactions()?;
+        self.withdraw_if_crossed(
+            self.state_redactions.by_sender.values().flatten().copied().collect(),
+        )
+    }
+
+    fn list_state_redactions(&mut self) -> Result<()> {
+        let since = EventIndex(self.state_redactions.listed_until);
+        let mut events = self.cache().store.redactions_since(self.cache().number, since)?;
+        self.state_redactions.listed_until = events.iter().max().map_or(since.0, |it| it.0 + 1);
         events.extend(self.buffer.uncommitted_rows().map(|row| row.event));
         for index in events {
             let event = self.buffer.event(index)?;
-            if let Some(target) = self.state_redacted_by(&event)?
-                && let Some(row) = self.row_of(index)?
+            let Some(target) = event.redacts(self.version) else { continue };
+            if self.buffer.find(&target)?.is_none() || self.state_redacted_by(&event)?.is_some() {
+                let sender = Slot::member(event.sender());
+                self.state_redactions.by_sender.entry(sender).or_default().insert(index);
+            }
+        }
+        Ok(())
+    }
+
+    fn withdraw_if_crossed(&mut self, events: BTreeSet<EventIndex>) -> Result<()> {
+        let room = self.cache().number;
+        for index in events {
+            // One that has expired has no row, and may be gone from the disk.
+            if let Some(row) = self.row_of(index)?
                 && row.display != Display::Hidden
-                && row.log_index > self.log.start()
+                && let event = self.buffer.event(index)?
+                && let Some(target) = self.state_redacted_by(&event)?
                 && self.redacts_state_beside_its_senders_removal(&event)?
             {
-                self.note_evasion(&event, row.log_index, self.current.state())?;
+                if row.log_index > self.log.start() {
+                    self.note_evasion(&event, row.log_index, self.current.state())?;
+                }
                 self.reconcile(&event, Finding::Evasion)?;
                 // A client cannot undo a redaction.
                 self.gap_notices.owe(row.log_index);
@@ -64,13 +89,13 @@ impl Engine {
         Ok(())
     }
 
-    /// Whether it is a moderator's redaction of a state event, and a removal that surely does not descend
+    /// Whether it is a redaction of a state event, and a removal that surely does not descend
     /// from it has ended that stay.
     pub(crate) fn redacts_state_beside_its_senders_removal(
         &mut self,
         event: &Event,
     ) -> Result<bool> {
-        if !self.claims_power_to_redact(event)? || self.state_redacted_by(event)?.is_none() {
+        if self.state_redacted_by(event)?.is_none() {
             return Ok(false);
         }
         match self.end_of_senders_stay(event)?.filter(|exit| is_removal(exit)) {

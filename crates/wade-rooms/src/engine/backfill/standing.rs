@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ruma::events::StateEventType;
-use wade_graph::{AuthEvents, Event, EventIndex, Graph, Membership, Slot, State, cites};
+use wade_graph::{AuthEvents, Event, EventIndex, Graph, Membership, Prefix, Slot, State, cites};
 
 use super::lineage::NOT_FAR;
 use crate::{
@@ -83,6 +83,22 @@ impl Engine {
         }
         // No honest newcomer has so long a way in.
         self.standing_by_join_rule(state, 0)
+    }
+
+    /// Whether somebody whom `old` shut out may be a member in `new`.
+    pub(super) fn lets_somebody_in(&self, old: State, new: State) -> Result<bool> {
+        for change in old.diff(&self.buffer, new, Prefix::ALL)? {
+            let before = change.old.filter(|it| it.membership.is_some());
+            let was_invited = before.is_some_and(|it| it.membership == Some(Membership::Invite));
+            let before = before.map(|it| self.buffer.event(it.event)).transpose()?;
+            if change.slot == Slot::of(StateEventType::RoomJoinRules)
+                || was_invited
+                || matches!(self.standing_by(before)?, Standing::ShutOut(_))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// What a user's member event in a state says of them, with those that it has replaced.

@@ -90,7 +90,7 @@ impl Engine {
             let changes = old.known().diff(&self.buffer, new.known(), Prefix::MEMBERS)?;
             for change in changes.iter().filter(|_| !new.is_partial()) {
                 self.reconsider_if_out(change.slot, change.old)?;
-                self.withdraw_redactions_crossed_by(change, old.known())?;
+                self.withdraw_redactions_crossed_by(change)?;
             }
             changes.iter().filter_map(|it| it.old).try_for_each(|it| self.keep_if_undone(it))?;
             self.adjust_destinations(changes, new)?;

@@ -3,6 +3,7 @@
 mod awaited_witnesses;
 mod cost;
 mod digests;
+mod disputes;
 mod old_states;
 mod unlisted_servers;
 

@@ -22,6 +22,7 @@ mod redacted_copies;
 mod resync;
 mod returning;
 mod routes;
+mod second_hand_keys;
 mod snapshots;
 mod stripped_state;
 mod told_states;
@@ -223,6 +224,17 @@ pub(crate) async fn promote(admin: &User, room: &str, user: &str) -> String {
 
 pub(crate) async fn is_partial(user: &User, room: &str) -> bool {
     user.sync(None).await["rooms"]["join"][room]["org.riverbendcommons.partial_state"] == true
+}
+
+/// Waits for full state, and says whether it is flagged.
+pub(crate) async fn is_interim(user: &User, room: &str) -> bool {
+    let answer = user.get(&format!("/rooms/{room}/state")).await;
+    answer.status != 200 || answer.headers.contains_key("org.riverbendcommons.interim_state")
+}
+
+pub(crate) async fn until_unflagged(user: &User, room: &str) {
+    let is_final = async || (!is_interim(user, room).await).then_some(());
+    eventually(&format!("the state of {} is not flagged", user.id), is_final).await;
 }
 
 pub(crate) async fn has_membership(witness: &User, room: &str, user: &User, membership: &str) {

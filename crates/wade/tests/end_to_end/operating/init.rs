@@ -30,6 +30,9 @@ async fn init_and_serve_make_a_server_whose_first_user_is_its_admin() {
         let key = fs::read(folder.join("data/signing.key")).unwrap();
         assert!(printed.contains(token.trim()) && printed.contains("wade serve\n"), "{printed}");
 
+        let settings = fs::read_to_string(folder.join("wade.toml")).unwrap();
+        assert!(settings.contains(r#"notaries = ["matrix.org"]"#), "{settings}");
+
         let mut serve = wade(&folder, "serve");
         serve
             .env("WADE_FEDERATION__NOTARIES", "[]")

@@ -1,0 +1,155 @@
+//! A key that only a room's witnesses give has no power, and verifies nothing after our join (ruling 32).
+
+use super::{Pen, converge, is_interim, pdu, promote, public_room, push, until_unflagged};
+use crate::harness::{Gate, Puppet, Server, User, World, escape, eventually};
+
+const TOLD_WHY: &str = "federation.notaries";
+
+#[derive(Clone, Copy)]
+enum Trusts {
+    Nobody,
+    ANotary,
+    Witnesses,
+}
+
+/// Ada's room, in which Dan is a moderator. Bob's server has never met Dan's.
+struct Scene {
+    world: World,
+    hub: Server,
+    hubs_gate: Gate,
+    gone: Server,
+    newcomer: Server,
+    room: String,
+    ada: User,
+    bob: User,
+    dan: User,
+}
+
+impl Scene {
+    async fn new(trusts: Trusts) -> Self {
+        let world = World::new();
+        let ((hub, hubs_gate), gone) = tokio::join!(world.gated_wade(), world.wade());
+        let mut newcomer = Server::new(&world);
+        match trusts {
+            Trusts::Nobody => &mut newcomer,
+            Trusts::ANotary => newcomer.set("federation.notaries", [hub.name()]),
+            Trusts::Witnesses => newcomer.set("federation.trust_witnesses", true),
+        };
+        newcomer.start().await;
+        let ((ada, room), dan, bob) =
+            tokio::join!(public_room(&hub), gone.user("dan"), newcomer.user("bob"));
+        promote(&ada, &room, &dan.id).await;
+        dan.join(&room, hub.name()).await;
+        converge(&dan, &ada, &room).await;
+        Self { world, hub, hubs_gate, gone, newcomer, room, ada, bob, dan }
+    }
+
+    async fn dan_sets_the_topic(&self) {
+        self.ada.sees(&self.room, &self.dan.set_topic(&self.room, "Lathes").await).await;
+    }
+
+    async fn dans_server_dies_and_bob_joins(&mut self) {
+        self.gone.kill();
+        self.ada.say(&self.room, "Welcome").await;
+        self.bob.join(&self.room, self.hub.name()).await;
+        converge(&self.bob, &self.ada, &self.room).await;
+    }
+
+    /// Has the hub push a message under Dan's true key, which follows Bob's join. Gives its ID.
+    async fn hub_pushes_a_message_of_dans(&self) -> String {
+        let identity = self.gone.identity();
+        let pen = Pen::forging(&identity, &self.dan.id, &self.ada, &self.room).await;
+        let message = pen.message("From beyond", &self.bob.say(&self.room, "Hello").await);
+        let hub = Puppet::in_place_of(&self.world, &self.hub);
+        push(&hub, &self.newcomer, &[pdu(&message)]).await.ok();
+        message.id().to_string()
+    }
+}
+
+#[tokio::test]
+async fn a_state_that_rests_on_a_dead_moderator_is_flagged_until_its_server_gives_the_key() {
+    let mut scene = Scene::new(Trusts::Nobody).await;
+    scene.dan_sets_the_topic().await;
+    scene.dans_server_dies_and_bob_joins().await;
+    scene.newcomer.logs(TOLD_WHY).await;
+    scene.newcomer.crash_and_restart().await;
+    // Another server is let in only once the witnesses have been heard or given up.
+    let (room, other) = (&scene.room, Puppet::new(&scene.world).await);
+    let is_let_in =
+        async || (other.make_join(room, scene.newcomer.name()).await.status == 200).then_some(());
+    eventually("no witness is awaited", is_let_in).await;
+    assert!(is_interim(&scene.bob, &scene.room).await);
+
+    scene.gone.start().await;
+
+    until_unflagged(&scene.bob, &scene.room).await;
+}
+
+#[tokio::test]
+async fn a_notary_or_trust_in_the_witnesses_leaves_a_dead_moderators_topic_unflagged() {
+    for trusts in [Trusts::ANotary, Trusts::Witnesses] {
+        let mut scene = Scene::new(trusts).await;
+        scene.dan_sets_the_topic().await;
+
+        scene.dans_server_dies_and_bob_joins().await;
+
+        until_unflagged(&scene.bob, &scene.room).await;
+    }
+}
+
+#[tokio::test]
+async fn a_dead_servers_own_membership_and_old_messages_need_no_notary() {
+    let mut scene = Scene::new(Trusts::Nobody).await;
+    scene.ada.sees(&scene.room, &scene.dan.say(&scene.room, "Goodbye").await).await;
+
+    scene.dans_server_dies_and_bob_joins().await;
+
+    until_unflagged(&scene.bob, &scene.room).await;
+    assert_eq!(super::scroll_back(&scene.bob, &scene.room).await, ["Goodbye", "Welcome"]);
+}
+
+#[tokio::test]
+async fn a_witnesses_key_verifies_no_message_after_our_join() {
+    let mut scene = Scene::new(Trusts::Nobody).await;
+    scene.dans_server_dies_and_bob_joins().await;
+
+    let message = scene.hub_pushes_a_message_of_dans().await;
+
+    // The transaction is answered after a whole search for the key, and this takes another.
+    scene.hub_pushes_a_message_of_dans().await;
+    assert!(scene.hubs_gate.requests().iter().any(|it| it.contains("/key/v2/query")));
+    scene.bob.event(&scene.room, &escape(&message)).await.refused(404, "M_NOT_FOUND");
+}
+
+#[tokio::test]
+async fn a_notary_or_trust_in_the_witnesses_has_a_dead_servers_last_message_shown() {
+    for trusts in [Trusts::ANotary, Trusts::Witnesses] {
+        let mut scene = Scene::new(trusts).await;
+        scene.dans_server_dies_and_bob_joins().await;
+
+        let message = scene.hub_pushes_a_message_of_dans().await;
+
+        scene.bob.sees(&scene.room, &message).await;
+    }
+}
+
+/// Dan's server is away while Bob joins, and never speaks afterwards.
+#[tokio::test]
+async fn a_server_fetches_the_key_of_a_quiet_member_so_that_it_can_be_its_notary() {
+    let world = World::new();
+    let (hub, (quiet, gate), notary) = tokio::join!(world.wade(), world.gated_wade(), world.wade());
+    let ((ada, room), dan, bob) =
+        tokio::join!(public_room(&hub), quiet.user("dan"), notary.user("bob"));
+    dan.join(&room, hub.name()).await;
+    converge(&dan, &ada, &room).await;
+    ada.say(&room, "Welcome").await;
+    gate.forbid(&["/"]);
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    let asked = || gate.requests().iter().filter(|it| it.contains("/key/v2/server")).count();
+    let before = asked();
+
+    gate.forbid(&["/federation/"]);
+
+    eventually("its key is fetched", async || (asked() > before).then_some(())).await;
+}

@@ -1,0 +1,39 @@
+# A second-hand key gives no power
+
+## The problem
+
+A key from a room's witnesses verified any event of a server that could not be reached. One honest witness could contradict a false key, but only if it knew that server.
+So a witness could make up a ban or power levels in a dead moderator's name, in the state at our join, and nothing showed it. It could also speak as a server that nobody had met.
+Synapse takes keys only from their owners and a notary, and drops the rest.
+
+## Options
+
+Only the last was built.
+
+| option | what goes wrong |
+|---|---|
+| As Synapse: no key, no event | Without a notary, a room whose founder has died cannot be joined. And a join would wait for 2,400 owners. |
+| Leave such events out, and flag the state | The same, whenever our own join rests on one. |
+| Ask the owner or a notary before the room turns full | A dead owner takes 15 s to fail, and most old rooms have one. |
+| **Let them count, and flag the state until the key comes first-hand** | Built. No join waits. |
+
+## The choice
+
+- A second-hand key proves a user's own membership or message from before our join. Nearly all of a large state is that, so the resync costs what it did.
+- Any other event that it verifies is held as unproven, by the rules that were there for events without any key. Those are listed, and the list is the flag. A task seeks their keys from owners and notaries.
+- A redaction counts as power, though it is no state. So does the authorizer's signature on a restricted join.
+- After our join, it verifies nothing.
+
+The verifier cannot know what descends from our join, since it runs before the parents are fetched, and a depth is only a claim. So it goes by why the event was fetched:
+as history, as part of a told state, or as a parent of our join. That is stricter than the ruling for a message beside our join, which comes only by scrolling back.
+It is laxer in one way: a witness can list a dead server's own membership that follows our join, and so have it stored.
+
+`federation.trust_witnesses` was first meant to lift only the flag. But a federation without a notary would then lose every dead server's last messages, which it had before, and no setting would bring them back.
+So it restores the earlier rules whole.
+
+A server does not know that another has named it as a notary, and it signs only for keys that it has from their owners. So every server now asks its rooms' servers whose keys it lacks or holds only for the past,
+five a second, and again each hour. Before, only large rooms were surveyed, and only once.
+
+## The price
+
+Without a notary, a room that rests on a dead moderator stays flagged for good, and a server that dies before we have its key loses its last events here. Synapse would refuse such a room.
