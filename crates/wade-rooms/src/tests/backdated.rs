@@ -403,7 +403,7 @@ fn a_banned_users_backdated_messages_stay_hidden_though_an_ancestor_of_our_join_
 
 /// There are more of them than are looked up whenever the state changes.
 #[test]
-fn the_held_back_messages_of_the_last_of_300_banned_users_are_shown_once_that_user_is_back() {
+fn the_held_back_messages_of_300_banned_users_are_all_shown_once_those_are_back() {
     let mut model = room();
     let users = Vec::from_iter((0..300).map(|number| format!("@user{number}:far")));
     users.iter().for_each(|user| _ = model.add(member(user, user, "join")));
@@ -420,14 +420,14 @@ fn the_held_back_messages_of_the_last_of_300_banned_users_are_shown_once_that_us
     assert_eq!(count_shown(&server, &said), 0);
 
     let mut last = join;
-    for user in [&users[0], &users[299]] {
+    for user in &users {
         for draft in [member(FOUNDER, user, "leave"), member(user, user, "join")] {
             last = [model.add_after(draft, &last, &[])];
             server.push(&model, &last[0]);
         }
     }
 
-    assert_eq!(count_shown(&server, &said), 2);
+    assert_eq!(count_shown(&server, &said), 300);
 }
 
 #[test]

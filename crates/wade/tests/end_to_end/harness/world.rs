@@ -80,6 +80,13 @@ impl World {
         Server::new(self).started().await
     }
 
+    /// One that takes a room's witnesses for its notaries.
+    pub(crate) async fn trusting_wade(&self) -> Server {
+        let mut server = Server::new(self);
+        server.set("federation.trust_witnesses", true);
+        server.started().await
+    }
+
     /// A running server whose peers reach it only through the gate.
     pub(crate) async fn gated_wade(&self) -> (Server, Gate) {
         self.gated(Speaks::Wade).await

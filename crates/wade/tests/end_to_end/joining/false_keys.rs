@@ -32,7 +32,7 @@ fn sign_anew(pdus: &mut Value, forger: &Identity) {
 async fn a_forgery_is_withdrawn_when_the_keys_owner_returns_and_its_true_events_stay() {
     let world = World::new();
     let ((hub, liar), (honest, witness), mut absent, newcomer) =
-        tokio::join!(world.gated_wade(), world.gated_wade(), world.wade(), world.wade());
+        tokio::join!(world.gated_wade(), world.gated_wade(), world.wade(), world.trusting_wade());
     let ((ada, room), bob, cleo, dan) = tokio::join!(
         public_room(&hub),
         newcomer.user("bob"),

@@ -113,7 +113,7 @@ async fn a_dead_server_whose_key_nobody_has_neither_fails_a_join_nor_keeps_the_r
 #[tokio::test]
 async fn history_has_a_dead_servers_changes_of_state_if_a_witness_has_its_key() {
     let world = World::new();
-    let (hub, mut gone, newcomer) = tokio::join!(world.wade(), world.wade(), world.wade());
+    let (hub, mut gone, newcomer) = tokio::join!(world.wade(), world.wade(), world.trusting_wade());
     let ((ada, room), dan, bob) =
         tokio::join!(public_room(&hub), gone.user("dan"), newcomer.user("bob"));
     promote(&ada, &room, &dan.id).await;

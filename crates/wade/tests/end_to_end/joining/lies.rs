@@ -122,7 +122,8 @@ async fn a_hidden_ban_is_found_by_a_moderators_server_and_the_spam_withdrawn() {
 }
 
 #[tokio::test]
-async fn a_witness_takes_back_a_setting_that_it_wrongly_added_to_a_state_despite_a_crash() {
+async fn a_setting_that_a_witness_wrongly_tells_only_flags_the_state_until_it_agrees_despite_a_crash()
+ {
     let mut scene = Scene::new(Speaks::Wade).await;
     let Scene { hub, liar, witness, newcomer, room, ada, bob, cleo, .. } = &mut scene;
     promote(ada, room, &cleo.id).await;
@@ -149,15 +150,15 @@ async fn a_witness_takes_back_a_setting_that_it_wrongly_added_to_a_state_despite
         }
     });
     witness.stop_holding("/state");
-    newcomer.logs(CORRECTED).await;
-    eventually("the message is hidden", async || (!is_readable().await).then_some(())).await;
+    newcomer.logs("a witness differs from us").await;
 
     newcomer.crash_and_restart().await;
-    newcomer.logs("a witness differs from us").await;
+    assert!(is_readable().await && super::is_interim(bob, room).await);
     mistake.lock().unwrap().take();
 
-    eventually("the message is shown", async || is_readable().await.then_some(())).await;
-    assert!(!newcomer.log().contains("history has corrected"));
+    super::until_unflagged(bob, room).await;
+    assert!(is_readable().await);
+    assert!(!newcomer.log().contains("the room's history has"));
 }
 
 /// The lie has us reject the power levels that Bob's join cites, and so each join that he tries.

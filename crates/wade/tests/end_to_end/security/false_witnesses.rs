@@ -73,22 +73,34 @@ async fn a_banned_server_that_a_link_names_cannot_list_itself_back_in() {
 #[tokio::test]
 async fn a_witness_cannot_turn_off_encryption_or_lift_a_ban_by_leaving_out_a_dead_servers_events() {
     let encryption = json!({ "algorithm": "m.megolm.v1.aes-sha2" });
-    assert!(outlasts_a_witness_that_omits_it("m.room.encryption", encryption).await);
+    assert!(outlasts_a_witness_that_omits_it("m.room.encryption", encryption, false).await);
+}
+
+#[tokio::test]
+async fn a_notarys_key_keeps_a_dead_servers_topic_though_a_witness_leaves_it_out() {
+    let stays =
+        outlasts_a_witness_that_omits_it("m.room.topic", json!({ "topic": "Lathes" }), true).await;
+    assert!(stays);
 }
 
 /// Proven events descend from the topic, so the history shows that it is in the room.
 #[tokio::test]
 #[should_panic(expected = "known issue: a witness has a dead server's state left out")]
 async fn a_dead_servers_topic_stays_though_a_witness_leaves_it_out() {
-    let stays =
-        outlasts_a_witness_that_omits_it("m.room.topic", json!({ "topic": "Lathes" })).await;
+    let topic = json!({ "topic": "Lathes" });
+    let stays = outlasts_a_witness_that_omits_it("m.room.topic", topic, false).await;
     assert!(stays, "known issue: a witness has a dead server's state left out");
 }
 
-async fn outlasts_a_witness_that_omits_it(kind: &str, content: Value) -> bool {
+async fn outlasts_a_witness_that_omits_it(kind: &str, content: Value, has_notary: bool) -> bool {
     let world = World::new();
-    let (hub, mut dead, (rogue, liar), newcomer) =
-        tokio::join!(world.wade(), world.wade(), world.gated_wade(), world.wade());
+    let (hub, mut dead, (rogue, liar)) =
+        tokio::join!(world.wade(), world.wade(), world.gated_wade());
+    let mut newcomer = Server::new(&world);
+    newcomer
+        .set("federation.notaries", Vec::from_iter(has_notary.then(|| hub.name())))
+        .start()
+        .await;
     let ((ada, room), dan, mallory, bob) = tokio::join!(
         public_room(&hub),
         dead.user("dan"),

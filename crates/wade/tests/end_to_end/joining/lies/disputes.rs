@@ -154,7 +154,7 @@ async fn a_page_is_opened_only_as_far_as_a_second_witness_allows() {
     cleo.sees(room, &ada.say(room, "Somebody is coming").await).await;
     bob.join(room, hub.name()).await;
     until_unflagged(bob, room).await;
-    scene.falsify(vec![closed], open);
+    scene.falsify(vec![closed.clone()], open);
     witness.forbid(&["/backfill/"]);
     liar.forbid(&[]);
 
@@ -162,8 +162,5 @@ async fn a_page_is_opened_only_as_far_as_a_second_witness_allows() {
     let page = bob.get(&path).await.ok();
 
     assert!(liar.requests().iter().any(|it| it.contains("/backfill/")));
-    assert!(
-        page["chunk"].as_array().unwrap().iter().all(|it| it["type"] != "m.room.message"),
-        "{page}"
-    );
+    assert_eq!(page["chunk"][1]["event_id"], closed, "it shows what came after the closing");
 }
