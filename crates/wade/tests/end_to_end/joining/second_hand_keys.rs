@@ -53,6 +53,14 @@ impl Scene {
         self.ada.say(&self.room, "Welcome").await;
         self.bob.join(&self.room, self.hub.name()).await;
         converge(&self.bob, &self.ada, &self.room).await;
+        self.witnesses_are_given_up().await;
+    }
+
+    /// They are asked at once when another server wants to join, which is let in only afterwards.
+    async fn witnesses_are_given_up(&self) {
+        let other = Puppet::new(&self.world).await;
+        let ask = async || other.make_join(&self.room, self.newcomer.name()).await.status;
+        eventually("no witness is awaited", async || (ask().await == 200).then_some(())).await;
     }
 
     /// Has the hub push a message under Dan's true key, which follows Bob's join. Gives its ID.
@@ -73,11 +81,7 @@ async fn a_state_that_rests_on_a_dead_moderator_is_flagged_until_its_server_give
     scene.dans_server_dies_and_bob_joins().await;
     scene.newcomer.logs(TOLD_WHY).await;
     scene.newcomer.crash_and_restart().await;
-    // Another server is let in only once the witnesses have been heard or given up.
-    let (room, other) = (&scene.room, Puppet::new(&scene.world).await);
-    let is_let_in =
-        async || (other.make_join(room, scene.newcomer.name()).await.status == 200).then_some(());
-    eventually("no witness is awaited", is_let_in).await;
+    scene.witnesses_are_given_up().await;
     assert!(is_interim(&scene.bob, &scene.room).await);
 
     scene.gone.start().await;

@@ -131,7 +131,7 @@ async fn a_member_is_asked_for_a_hidden_ban_before_we_let_a_user_in_without_the_
     scene.honest.kill();
     let Scene { hub, newcomer, room, bob, .. } = &scene;
     bob.join(room, hub.name()).await;
-    until_unflagged(bob, room).await;
+    bob.state(room).await;
 
     let verdict =
         async || Some(eve.try_join(room, newcomer.name()).await).filter(|it| it.status < 500);
