@@ -76,6 +76,7 @@ impl Server {
         host: Host,
         manner: Manner,
         Thresholds { relay_above, push_to_all_up_to, chunks_above }: Thresholds,
+        trusts_witnesses: bool,
         network: &Network,
         folder: &Path,
     ) -> Result<Self> {
@@ -94,6 +95,7 @@ impl Server {
             federation.relay_above = {relay_above}
             federation.push_to_all_up_to = {push_to_all_up_to}
             federation.chunks_above = {chunks_above}
+            federation.trust_witnesses = {trusts_witnesses}
             federation.extensions = {}
             federation.repair = {}",
             manner == Manner::Wade,

@@ -90,9 +90,11 @@ impl World {
         let push_to_all_up_to = if count % 2 == 0 { 0 } else { 512 };
         let thresholds = Thresholds { relay_above, push_to_all_up_to, chunks_above };
         tracing::info!("{thresholds:?} {twists:?}");
+        // No notary could be sure to outlive the others.
+        let trusts_witnesses = twists.contains(&Twist::Deaths);
         let server = |host, manner| {
             tracing::info!("s{host} is {manner:?}");
-            Server::new(host, manner, thresholds, &network, folder)
+            Server::new(host, manner, thresholds, trusts_witnesses, &network, folder)
         };
         let (mut servers, mut people) = (Vec::new(), Vec::new());
         for host in 0..count {
