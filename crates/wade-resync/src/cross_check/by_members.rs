@@ -93,7 +93,10 @@ async fn hear(room: &Room, peer_clients: &PeerClients) -> Result<()> {
     members.dedup();
     members.retain(|it| *it != status.us && !witnesses.includes(it));
     members.shuffle(&mut rand::rng());
-    members.sort_by_cached_key(|it| !peer_clients.transport.is_alive(it));
+    // A user is waiting, and a dead server may take all of the time.
+    if members.iter().any(|it| peer_clients.transport.is_alive(it)) {
+        members.retain(|it| peer_clients.transport.is_alive(it));
+    }
     let hearings = members.into_iter().take(ASKED).map(|member| {
         Hearing::new(peer_clients, room, member, Trust::Stranger).about(&events, None)
     });

@@ -32,16 +32,18 @@ pub(super) async fn settle_disputes(room: Room, peer_clients: PeerClients) {
         // An honest witness may agree by then.
         pause = BACKOFF.after(pause);
         time::sleep(pause).await;
-        if let Err(failure) = settle(&room, &peer_clients).await {
+        let mut has_fetched = false;
+        if let Err(failure) = settle(&room, &peer_clients, &mut has_fetched).await {
             tracing::info!(room = %room.id(), "a dispute of its state is not yet settled: {failure}");
         }
-        if room.status().disputes.is_empty() {
+        if has_fetched || room.status().disputes.is_empty() {
             pause = Duration::ZERO;
         }
     }
 }
 
-async fn settle(room: &Room, peer_clients: &PeerClients) -> Result<()> {
+/// The history that it `has_fetched` stays, so the next attempt gets further.
+async fn settle(room: &Room, peer_clients: &PeerClients, has_fetched: &mut bool) -> Result<()> {
     let (us, disputes) = (room.status().us, room.status().disputes);
     let heard = disputes.iter().filter(|&(.., dispute)| dispute != Dispute::Unheard);
     let disputers = BTreeSet::from_iter(heard.map(|(_, witness, _)| witness.clone()));
@@ -78,7 +80,10 @@ async fn settle(room: &Room, peer_clients: &PeerClients) -> Result<()> {
         (step, past) = room.read(walk).await?;
         match step {
             WalkBack::Unfinished => continue,
-            WalkBack::Lacks(parents) if fetch(&mut holders, &parents).await? => continue,
+            WalkBack::Lacks(parents) if fetch(&mut holders, &parents).await? => {
+                *has_fetched = true;
+                continue;
+            }
             WalkBack::Lacks(_) => break,
             WalkBack::FarEnough => {}
         }

@@ -67,6 +67,12 @@ async fn follow(witness: PeerClient) -> OwnedServerName {
         if own.is_empty() || status.state.is_partial() {
             return witness.server;
         }
+        // So the room's moderators can end a liar's dispute.
+        let name = server.clone();
+        if room.read(move |view| view.is_witness(&name)).await.is_ok_and(|is_one| !is_one) {
+            room.let_disputes_lapse(server.clone()).await.ok();
+            continue;
+        }
         // Synapse never changes the state that it has for an event, and its lists are long.
         let is_costly =
             !witness.has_digests() && !room.read(has_small_state).await.unwrap_or(false);

@@ -32,9 +32,12 @@ pub(super) async fn seek(room: Room, peer_clients: PeerClients) {
             Err(failure) => tracing::warn!(room = %room.id(), "no keys were sought: {failure}"),
         }
         pause = BACKOFF.after(pause);
-        let has_rejoined = status.wait_for(|it| it.log_end.participation() != participation);
-        if time::timeout(pause, has_rejoined).await.is_ok() {
-            pause = Duration::ZERO;
+        let mut met = peer_clients.keys.announced();
+        let unmet = Vec::from_iter(reported.iter().filter(|it| !met.borrow().contains_key(*it)));
+        tokio::select! {
+            () = time::sleep(pause) => {}
+            _ = met.wait_for(|met| unmet.iter().any(|it| met.contains_key(*it))) => {}
+            _ = status.wait_for(|it| it.log_end.participation() != participation) => pause = Duration::ZERO,
         }
     }
 }

@@ -165,8 +165,7 @@ impl Server {
         let lines = self.settings.iter().map(|(name, value)| format!("{name} = {value}\n"));
         let config = self.folder.join("wade.toml");
         fs::write(&config, lines.collect::<String>()).unwrap();
-        let mut command =
-            Command::new(std::env::var("OLD_WADE").unwrap_or(env!("CARGO_BIN_EXE_wade").into()));
+        let mut command = Command::new(env!("CARGO_BIN_EXE_wade"));
         command.env_clear().arg(subcommand).arg("--config").arg(config);
         command
     }

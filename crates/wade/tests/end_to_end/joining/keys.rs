@@ -35,7 +35,7 @@ async fn a_copy_with_a_bad_signature_does_not_keep_out_the_good_one() {
 async fn a_member_cannot_speak_for_a_dead_moderator_by_vouching_for_a_key() {
     let world = World::new();
     let ((hub, gate), mut doomed, newcomer, (rogue, rogues_gate)) =
-        tokio::join!(world.gated_wade(), world.wade(), world.wade(), world.gated_wade());
+        tokio::join!(world.gated_wade(), world.wade(), world.trusting_wade(), world.gated_wade());
     let ((ada, room), bob, dan, mallory) = tokio::join!(
         public_room(&hub),
         newcomer.user("bob"),

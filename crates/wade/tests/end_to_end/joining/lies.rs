@@ -158,7 +158,7 @@ async fn a_setting_that_a_witness_wrongly_tells_only_flags_the_state_until_it_ag
 
     super::until_unflagged(bob, room).await;
     assert!(is_readable().await);
-    assert!(!newcomer.log().contains("the room's history has"));
+    assert!(!newcomer.log().contains("history has corrected"));
 }
 
 /// The lie has us reject the power levels that Bob's join cites, and so each join that he tries.

@@ -302,7 +302,7 @@ async fn a_members_list_does_not_make_the_room_full_while_a_witness_can_give_one
 async fn a_witness_cannot_use_a_dead_moderators_power_by_inventing_its_key() {
     let world = World::new();
     let ((hub, resident), mut dead, (rogue, liar), newcomer) =
-        tokio::join!(world.gated_wade(), world.wade(), world.gated_wade(), world.wade());
+        tokio::join!(world.gated_wade(), world.wade(), world.gated_wade(), world.trusting_wade());
     let ((ada, room), dan, mallory, bob) = tokio::join!(
         public_room(&hub),
         dead.user("dan"),

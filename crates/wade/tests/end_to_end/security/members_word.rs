@@ -27,7 +27,7 @@ struct Scene {
 /// Earlier versions heard members once this setting's time had passed. It must open nothing.
 async fn presuming_death_at_once(world: &World) -> Server {
     let mut server = Server::new(world);
-    server.set("federation.presume_dead_after_s", 0);
+    server.set("federation.trust_witnesses", true).set("federation.presume_dead_after_s", 0);
     server.started().await
 }
 
@@ -202,7 +202,7 @@ async fn a_member_that_the_resident_omitted_is_no_easier_to_speak_for() {
 async fn a_moderators_word_on_a_key_outlives_it_with_a_member() {
     let world = World::new();
     let (mut hub, mut moderators, members, mut doomed) =
-        tokio::join!(world.wade(), world.wade(), world.wade(), world.wade());
+        tokio::join!(world.trusting_wade(), world.wade(), world.wade(), world.wade());
     let (ada, wendy, cleo, dan) = tokio::join!(
         hub.user("ada"),
         moderators.user("wendy"),
