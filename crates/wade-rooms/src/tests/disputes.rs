@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{Dispute, Interim, Replay, Replayed, WalkBack, engine::ReplayTurn, full_state::full};
 
-fn is_disputed(server: &Server) -> bool {
+pub(super) fn is_disputed(server: &Server) -> bool {
     server.engine.status().why_interim().any(|why| why == Interim::Disputed)
 }
 
@@ -68,10 +68,7 @@ pub(super) fn settle_disputes(server: &mut Server, model: &Model) -> usize {
         match replay(server, model, depth, |id| model[id].before.clone()) {
             (Replayed::NeedsDepth(needed), _) => depth = needed,
             (Replayed::Undecided, _) => panic!("the history has not decided"),
-            (Replayed::Settled(_), length) => {
-                assert!(!is_disputed(server));
-                return length;
-            }
+            (Replayed::Settled(_), length) => return length,
         }
     }
 }
@@ -110,6 +107,7 @@ fn a_dispute_is_settled_by_the_history_since_the_disputed_event_however_long_tha
 
     assert_eq!(settle_disputes(&mut server, &model), LATER + 2);
 
+    assert!(!is_disputed(&server));
     server.assert_agrees(&model);
 }
 

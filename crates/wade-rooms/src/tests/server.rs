@@ -194,7 +194,8 @@ impl Server {
             let ours = view.meta(supplied_at.index).unwrap().supplied_state.unwrap();
             let found = view.reconcile(supplied_at.index, ours, &theirs, trust).unwrap().unwrap();
             if trust == Trust::Vouched {
-                let dispute = found.undecided_since.map(crate::Dispute::Since);
+                let dispute = (found.undecided_since.map(crate::Dispute::Since))
+                    .or(found.has_rejected.then_some(crate::Dispute::Unusable));
                 self.engine.note_dispute(
                     supplied_at.index,
                     ruma::server_name!("witness"),

@@ -8,7 +8,7 @@ use wade_store::{Limits, Sqlite, Store, StreamPosition};
 
 use super::{
     cases::for_seeds,
-    disputes::settle_disputes,
+    disputes::{is_disputed, settle_disputes},
     history_order::{backfill, scroll_back},
     history_states::visibility,
     latecomers::{ADA, MALLORY, ada_joins, follow, room},
@@ -72,7 +72,15 @@ fn whichever_of_resident_and_witness_omits_or_is_stale_the_room_ends_right() {
         }
         server.compare(&model, Trust::Vouched, |id| word(!resident_lies, id));
         // The two can send the same words, so the state is either right by now, or flagged.
-        settle_disputes(&mut server, &model);
+        for round in 0.. {
+            settle_disputes(&mut server, &model);
+            if !is_disputed(&server) {
+                break;
+            }
+            // It has listed an event that we rejected because of a lie about another state.
+            assert!(round < 5, "the flag stays");
+            server.compare(&model, Trust::Vouched, |id| word(!resident_lies, id));
+        }
 
         // Events that the lie made us reject may have parents that we never asked for.
         server.resync(&model);

@@ -141,7 +141,11 @@ async fn a_notary_or_trust_in_the_witnesses_has_a_dead_servers_last_message_show
 #[tokio::test]
 async fn a_server_fetches_the_key_of_a_quiet_member_so_that_it_can_be_its_notary() {
     let world = World::new();
-    let (hub, (quiet, gate), notary) = tokio::join!(world.wade(), world.gated_wade(), world.wade());
+    // To compare heads would fetch the key too, but in a large room only of a few servers.
+    let mut notary = Server::new(&world);
+    notary.set("federation.repair", false);
+    let (hub, (quiet, gate), notary) =
+        tokio::join!(world.wade(), world.gated_wade(), notary.started());
     let ((ada, room), dan, bob) =
         tokio::join!(public_room(&hub), quiet.user("dan"), notary.user("bob"));
     dan.join(&room, hub.name()).await;
