@@ -21,6 +21,14 @@ pub enum Interim {
     ForgoneEvent,
     /// A state event is held without its content, which is yet to be sought.
     StrippedEvent,
+    /// Some witness has yet to be heard on the state at our join.
+    AwaitedWitness,
+    /// A witness differs from us on a told state.
+    Disputed,
+    /// Some event uses power under a key that neither its owner nor a notary has given.
+    UnprovenPower,
+    /// One witness says that some power levels were redacted, and the others have yet to be asked.
+    ClaimedRedaction,
 }
 
 impl Status {
@@ -34,6 +42,10 @@ impl Status {
             (Interim::ChangeWaiting, self.has_changes_waiting),
             (Interim::ForgoneEvent, !self.forgone.is_empty()),
             (Interim::StrippedEvent, self.awaits_content()),
+            (Interim::AwaitedWitness, self.awaits_witnesses),
+            (Interim::Disputed, !self.disputes.is_empty()),
+            (Interim::UnprovenPower, self.unproven_power().next().is_some()),
+            (Interim::ClaimedRedaction, self.has_unweighed_claim()),
         ];
         let is_full = !self.state.is_partial();
         reasons.into_iter().filter_map(move |(reason, holds)| (is_full && holds).then_some(reason))

@@ -3,7 +3,6 @@
 
 #![allow(clippy::disallowed_methods, reason = "these events come from no peer")]
 
-mod additions;
 mod after_an_absence;
 mod ancestry;
 mod arbiters;
@@ -21,6 +20,7 @@ mod crowds;
 mod dating;
 mod disclosure;
 mod display;
+mod disputes;
 mod doubtful_words;
 mod early_messages;
 mod expiry;
