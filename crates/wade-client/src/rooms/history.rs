@@ -9,7 +9,7 @@ use ruma::api::{
 use serde::Serialize;
 use tokio::time::{self, Instant};
 use wade_federation::{Backfill, Remote};
-use wade_graph::Pdu;
+use wade_graph::{Membership, Pdu};
 use wade_http::{Incoming, Json, JsonStream, Result};
 use wade_index::Indexer;
 use wade_rooms::{
@@ -222,7 +222,7 @@ impl Pager {
             None => (everything, LogIndex::MIN, LogIndex::MIN),
             Some(Token::Page(it, _)) => (it.at, it.first_row, it.synced_until),
             Some(token @ Token::Stream(since, _)) => {
-                let place = token.place(&viewer.view)?;
+                let place = followed_until(&viewer, token)?;
                 let noticed_from = viewer.view.noticed_from(since.position)?;
                 // The last sync of a user who has left does not wait for the notice.
                 let untold_from = viewer.view.status().untold_from.filter(|_| !viewer.is_joined());
@@ -443,6 +443,15 @@ impl Pager {
             Direction::Backward => Bookmark { synced_from, ..Bookmark::new(at, order) },
         }
     }
+}
+
+/// How far the syncs up to `token` have shown the room. They ended at a removal that seemed to stand then.
+fn followed_until(viewer: &Viewer, token: Token) -> Result<LogIndex> {
+    let (view, user) = (&viewer.view, &viewer.session.user_id);
+    let Some(mark) = token.mark(view)? else { return Ok(LogIndex::MIN) };
+    let was_out = mark.state.known_membership(view, user)? != Some(Membership::Join);
+    let departure = if was_out { view.overturned_departure(user)? } else { None };
+    Ok(departure.into_iter().fold(mark.log_end, Ord::min))
 }
 
 /// Where the history before `participation` begins.

@@ -151,10 +151,9 @@ impl View {
     /// The row from which history visibility keeps nothing from `user`.
     pub fn open_from(&self, user: &UserId) -> Result<LogIndex> {
         let state = self.status.state;
-        let member = state.known().event(self, Slot::member(user))?;
-        let Some(member) = member.filter(|it| it.membership() == Some(Membership::Join)) else {
+        if state.known_membership(self, user)? != Some(Membership::Join) {
             return Ok(LogIndex::MAX);
-        };
+        }
         let setting = state.event(self, StateEventType::RoomHistoryVisibility)?;
         if setting.is_none_or(|it| may_be_secret_below(&it) == 0)
             && self.status.restrictions.stricter_settings.is_empty()
@@ -162,10 +161,23 @@ impl View {
         {
             return Ok(LogIndex::MIN);
         }
-        let line = self.member_line(member, MAX_PROFILE_CHANGES)?;
-        let join = line.iter().take_while(|it| it.membership() == Some(Membership::Join)).last();
-        let row = join.map(|join| self.meta(join.index)).transpose()?.and_then(|it| it.log_index);
-        Ok(row.unwrap_or(LogIndex::MAX))
+        Ok(self.start_of_stay(user)?.unwrap_or(LogIndex::MAX))
+    }
+
+    /// Where `user` was last put out, if their earlier join counts again since. That ban or kick has been
+    /// overturned, and their clients were given nothing while it stood.
+    pub fn overturned_departure(&self, user: &UserId) -> Result<Option<LogIndex>> {
+        let departure = self.membership(user)?.and_then(|record| record.departure);
+        let Some(departure) = departure.map(|it| it.log_end) else { return Ok(None) };
+        Ok(self.start_of_stay(user)?.is_some_and(|join| join < departure).then_some(departure))
+    }
+
+    /// The row of the join since which `user` has been joined.
+    fn start_of_stay(&self, user: &UserId) -> Result<Option<LogIndex>> {
+        let member = self.status.state.known().event(self, Slot::member(user))?;
+        let line = member.map(|it| self.member_line(it, MAX_PROFILE_CHANGES)).transpose()?;
+        let stay = line.iter().flatten().take_while(|it| it.membership() == Some(Membership::Join));
+        Ok(stay.last().map(|join| self.meta(join.index)).transpose()?.and_then(|it| it.log_index))
     }
 
     /// How far back a page may go from `start` while `gap` is open.

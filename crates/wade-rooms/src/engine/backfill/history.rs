@@ -465,7 +465,7 @@ impl Engine {
                     self.prepend(&mut gap, &event, display, state)?;
                     outcome.added += 1;
                     if is_shown && self.is_owed_unasked(&gap, &event) {
-                        self.gap_notices.owe(self.log.end());
+                        self.gap_notices.owe(gap.oldest);
                     }
                 }
                 if gap.ancestry.includes(&event) {

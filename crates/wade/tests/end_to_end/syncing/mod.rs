@@ -4,6 +4,7 @@ mod account_data;
 mod corrections;
 mod filters;
 mod follower;
+mod gaps;
 mod hidden_successors;
 mod late;
 mod partial;
