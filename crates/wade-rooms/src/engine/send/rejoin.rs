@@ -223,10 +223,26 @@ impl Engine {
             has_same_rules &= then.get(&self.buffer, slot)? == state.get(&self.buffer, slot)?;
         }
         Ok(match last.membership() {
-            // Only a public room lets in somebody who has left.
-            Some(Membership::Leave) => has_same_rules && self.is_public_in(state)?,
+            Some(Membership::Leave) => {
+                has_same_rules
+                    && (self.is_public_in(state)? || self.is_invited_after(last, state)?)
+            }
             _ => has_same_rules || descent == Descent::No,
         })
+    }
+
+    /// Whether the sender of `leave` has come into `state` by an invite that is dated after it. Under the
+    /// same power levels resolution goes by date, so the invite lets them in again.
+    fn is_invited_after(&self, leave: &Event, state: State) -> Result<bool> {
+        let slot = Slot::member(leave.sender());
+        let mut member = state.event(&self.buffer, slot)?;
+        while let Some(join) = member.take_if(|it| it.membership() == Some(Membership::Join)) {
+            member = AuthEvents::load(&self.buffer, &join.auth)?.in_slot(slot).cloned();
+        }
+        Ok(member.is_some_and(|it| {
+            it.membership() == Some(Membership::Invite)
+                && it.origin_server_ts() > leave.origin_server_ts()
+        }))
     }
 
     /// Signs `join` once more if it is dated before the event of ours that it replaces, and so would lose

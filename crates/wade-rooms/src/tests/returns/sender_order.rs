@@ -9,7 +9,7 @@ use super::{
 use crate::{
     Display,
     tests::{
-        latecomers::{ada_joins, chatter, follow, room},
+        latecomers::{MALLORY, ada_joins, chatter, follow, room},
         model::{FOUNDER, draft, member, message},
     },
 };
@@ -291,6 +291,28 @@ fn follows_her_lost_message_beside(others: usize) -> bool {
 fn after_a_restore_a_message_follows_its_senders_last_though_that_is_shallower_than_the_new_join() {
     assert!(follows_her_lost_message_beside(0));
     assert!(follows_her_lost_message_beside(10));
+}
+
+/// The founder has not heard of Ada's first stay when he invites her.
+#[test]
+fn a_message_follows_its_senders_last_after_a_return_to_a_closed_room_by_a_second_invite() {
+    let mut model = room();
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    let heard = model.heads();
+    model.add(member(MALLORY, ADA, "invite"));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let first = says(&mut server, &mut model, ADA);
+    leaves(&mut server, &mut model, ADA);
+    let invite = model.add_after(member(FOUNDER, ADA, "invite"), &heard, &[]);
+    let join = returns_after_a_handover((&mut server, &mut model), ADA, &[invite]).unwrap();
+
+    let second = says(&mut server, &mut model, ADA);
+
+    assert!(descends(&model, &second, &first) && descends(&model, &second, &join));
+    assert!(model[&second].accepted);
+    server.resync(&model);
+    server.assert_agrees(&model);
 }
 
 #[test]
