@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventHash, Graph, Pdu};
 use wade_store::{
     Batch, StreamPosition,
-    rooms::{HistoryIndex, LogIndex, LogRow},
+    rooms::{Display, HistoryIndex, LogIndex, LogRow},
 };
 
 use super::{
@@ -199,9 +199,7 @@ impl Engine {
             && let Some((before, hash)) = self.history_order.unchecked.pop_first()
         {
             let Some(row) = self.row_by_hash(hash)? else {
-                self.history_order.awaited.add(hash, before);
-                self.note_if_missing(hash, before.row)?;
-                self.hand_on_to_parents(hash, before);
+                self.await_before(hash, before)?;
                 continue;
             };
             if row.log_index >= before.anchor.max(self.horizon.shown_from)
@@ -214,6 +212,42 @@ impl Engine {
             }
         }
         Ok(())
+    }
+
+    /// `event` has no row, and must come `before` that place when it gets one.
+    fn await_before(&mut self, event: EventHash, before: HistoryIndex) -> Result<()> {
+        self.history_order.awaited.add(event, before);
+        self.note_if_missing(event, before.row)?;
+        self.hand_on_to_parents(event, before);
+        Ok(())
+    }
+
+    /// Awaits the parents that the new `row` of `event` has skipped. That cannot be left to the commit, since
+    /// they may come in this very turn, and must then stay out of the timeline.
+    pub(crate) fn await_skipped_parents(&mut self, event: &Pdu, row: LogIndex) -> Result<()> {
+        let before = HistoryIndex::of(row);
+        for parent in parents_of(event) {
+            if self.history_order.unchecked.contains(&(before, parent))
+                && self.row_by_hash(parent)?.is_none()
+            {
+                self.history_order.unchecked.remove(&(before, parent));
+                self.await_before(parent, before)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether events that we hold lead from one that has a row back to `event`, which has none.
+    pub(crate) fn is_ancestor_of_a_row(&self, event: &Pdu) -> bool {
+        self.awaited_before(event).is_some()
+    }
+
+    /// The rows that lack a parent, and are both deeper and later than `event`. The earliest come first.
+    pub(crate) fn rows_that_may_follow(&self, event: &Pdu) -> impl Iterator<Item = LogIndex> {
+        let seems_later = |&AfterMissing::V1 { row, depth, time, .. }: &_| {
+            (depth > event.depth() && time > event.origin_server_ts()).then_some(row)
+        };
+        self.history_order.after_missing.iter().filter_map(seems_later)
     }
 
     /// Moves the `row` of `event` to before the first of `later` that all its parents precede. It cannot
@@ -252,12 +286,14 @@ impl Engine {
         Ok(())
     }
 
+    /// The parent of a boundary event is not sought, and yet it may come as news, as its child did.
     fn note_if_missing(&mut self, parent: EventHash, row: LogIndex) -> Result<()> {
         if row > self.log.start()
-            && self.pending.missing.contains_key(&parent.event_id())
-            && let Some(child) = self.buffer.log_row(row)?
+            && let Some(LogRow { event, display, .. }) = self.buffer.log_row(row)?
+            && let child = self.buffer.event(event)?
+            && (self.pending.missing.contains_key(&parent.event_id())
+                || display == Display::Live && self.is_boundary_event(&child))
         {
-            let child = self.buffer.event(child.event)?;
             let (depth, time) = (child.depth(), child.origin_server_ts());
             let rows = &mut *self.history_order.after_missing;
             // The first rows after an outage matter most, and the latest must find room too.
@@ -272,11 +308,7 @@ impl Engine {
     /// `event` has been added to the graph at `row`. It may lead to an earlier row by way of an event that
     /// is missing. No path shows that until then, if ever, so it goes by depth and time, as in Synapse.
     pub(crate) fn order_across_missing(&mut self, event: &Event, row: LogIndex) -> Result<()> {
-        let seems_later = |&AfterMissing::V1 { row, depth, time, .. }: &_| {
-            (depth > event.depth() && time > event.origin_server_ts()).then_some(row)
-        };
-        let later = self.history_order.after_missing.iter().filter_map(seems_later);
-        let later = Vec::from_iter(later.take(PLACES_TRIED));
+        let later = Vec::from_iter(self.rows_that_may_follow(event).take(PLACES_TRIED));
         if !later.is_empty()
             && event.sender().server_name() != self.identity.server_name
             && self.row_of(event.index)?.is_some_and(|it| it.log_index == row)

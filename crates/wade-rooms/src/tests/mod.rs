@@ -85,6 +85,7 @@ mod state_unavailable;
 mod stories;
 mod suspect_states;
 mod synapse;
+mod timeline_order;
 mod tips;
 mod told_gaps;
 mod unconfirmed_auth;

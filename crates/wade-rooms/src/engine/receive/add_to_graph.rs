@@ -83,7 +83,8 @@ impl Engine {
         }
         let has_a_place = is_shown && !(was_hidden && self.holds_back(event)?);
         let display = if has_a_place { self.display(event, arrival)? } else { Display::Hidden };
-        let display = self.append(event, display)?;
+        let display = self.append(event, self.unless_passed(display, event, arrival))?;
+        self.await_skipped_parents(event, log_index)?;
         if display == Display::Live {
             self.record_shown(event, log_index)?;
             self.record_progress(event);

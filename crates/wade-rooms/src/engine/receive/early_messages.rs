@@ -104,7 +104,7 @@ impl Engine {
             && self.display(&event, arrival)? == display
             && self.has_readers_without_state(&event, &meta)?
         {
-            self.show_early(&event, display)?;
+            self.show_early(&event, self.unless_passed(display, &event, arrival))?;
         }
         Ok(())
     }
@@ -129,6 +129,7 @@ impl Engine {
         self.record_skip(message);
         self.append_row(message.index, display);
         self.order_new_row(message, None)?;
+        self.await_skipped_parents(message, log_index)?;
         match display {
             Display::Live => self.record_shown(message, log_index)?,
             _ => self.gap_notices.owe_for_new(log_index),

@@ -1,9 +1,10 @@
 //! The order in which messages are [shown early](super::early_messages).
 //!
 //! Each message has a time of its own until which it may wait. Whichever is due first, it is shown
-//! after its ancestors that we hold, and after its sender's earlier messages.
+//! after its ancestors that we hold, and after its sender's earlier messages. One that passes a missing
+//! event may descend from anybody's earlier messages by way of that, so it is shown after those too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ruma::{EventId, MilliSecondsSinceUnixEpoch, OwnedEventId};
 use wade_graph::{EventHash, Pdu};
@@ -44,6 +45,20 @@ impl Engine {
             unshown.retain(|(.., hash), _| pending.get(&hash.event_id()).is_some());
         }
         unshown.insert(key(event), event.origin_server_ts());
+    }
+
+    /// Shows the `due` messages early, with all others that seem older than one of them, by depth.
+    pub(super) fn show_across_gaps(&mut self, due: &[OwnedEventId]) -> Result<()> {
+        let due = Vec::from_iter(due.iter().filter_map(|id| Some(&*self.pending.get(id)?.event)));
+        let deepest = due.iter().map(|it| it.depth()).max();
+        let Some(latest) = due.iter().map(|it| it.origin_server_ts()).max() else { return Ok(()) };
+        let older = self.early.unshown.0.iter().filter(|&(&(_, is_message, depth, _), &time)| {
+            is_message && Some(depth) < deepest && time <= latest
+        });
+        let mut all =
+            BTreeSet::from_iter(older.map(|(&(.., depth, hash), &time)| (depth, time, hash)));
+        all.extend(due.iter().map(|it| (it.depth(), it.origin_server_ts(), it.hash())));
+        all.into_iter().try_for_each(|(.., hash)| self.show_early_in_order(&hash.event_id()))
     }
 
     /// Shows `message` early if it may be, and first all that must come before it. They all count as

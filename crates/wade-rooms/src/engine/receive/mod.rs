@@ -32,3 +32,4 @@ pub(super) mod stalled_timeline;
 mod state_before_gap;
 pub(super) mod stripped_state;
 pub(super) mod stuck;
+mod timeline_order;

@@ -21,6 +21,7 @@ use crate::{
         Engine, moderators_in,
         saved::{Part, Saved},
     },
+    join_boundary::seems_newer,
 };
 
 pub(crate) const OPEN_GAPS_FIELD: &str = "open gaps";
@@ -112,6 +113,12 @@ impl Engine {
             self.open_gaps.rows.insert(row, message.to_owned());
         }
         Ok(true)
+    }
+
+    /// Whether the message after some open gap is both deeper and later than `event`.
+    pub(super) fn may_belong_in_an_open_gap(&self, event: &Pdu) -> bool {
+        let mut messages = self.open_gaps.rows.values().filter_map(|id| self.pending.get(id));
+        messages.any(|message| seems_newer(&message.event, event))
     }
 
     /// Closes the gaps that have had their time.

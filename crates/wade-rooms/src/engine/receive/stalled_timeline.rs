@@ -123,11 +123,8 @@ impl Engine {
     }
 
     pub(super) fn pass_missing_events(&mut self, now: Instant) -> Result<()> {
-        while let Some(message) = self.stalled.pop_overdue(now) {
-            if self.pending.waits_with_other_servers(&message) {
-                self.show_early_in_order(&message)?;
-            }
-        }
-        Ok(())
+        let mut due = Vec::from_iter(std::iter::from_fn(|| self.stalled.pop_overdue(now)));
+        due.retain(|message| self.pending.waits_with_other_servers(message));
+        self.show_across_gaps(&due)
     }
 }
