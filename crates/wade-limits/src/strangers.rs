@@ -70,6 +70,12 @@ pub const APPSERVICE_QUERY_RATE: Rate = Rate {
     period: Duration::from_hours(1),
 };
 
+/// Questions to third servers on whether an invite still stands. The inviter's server has named those, and pays.
+pub const INVITE_INQUIRIES: Rate = Rate {
+    quota: Quota { name: "invite_inquiries", each: 200, light: 40, total: 2000 },
+    period: Duration::from_hours(1),
+};
+
 /// Registrations, and anything else at which a stranger could guess a secret.
 pub const REGISTRATIONS: Rate = Rate::each("registrations", 30, Duration::from_secs(150));
 

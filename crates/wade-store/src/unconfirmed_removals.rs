@@ -1,6 +1,9 @@
 //! Kicks and bans of invited users, which the inviter's server has yet to bear out.
+//!
+//! Each server that is known to have had the invite has one row. That has no event if the server has
+//! only cited the invite in an answer.
 
-use ruma::{EventId, OwnedEventId, OwnedRoomId, OwnedUserId, ServerName, UserId};
+use ruma::{EventId, OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, ServerName, UserId};
 use wade_graph::Pdu;
 
 use crate::{Batch, Result, Store, value::params};
@@ -14,9 +17,14 @@ impl Store {
 
     /// The ID and the JSON of each.
     pub fn unconfirmed_removals(&self, invite: &EventId) -> Result<Vec<(OwnedEventId, String)>> {
-        let sql =
-            "SELECT event_id, pdu FROM unconfirmed_removals WHERE invite_id = ?1 ORDER BY server";
+        let sql = "SELECT event_id, pdu FROM unconfirmed_removals
+                   WHERE invite_id = ?1 AND pdu <> '' ORDER BY server";
         self.rows(sql, params![invite])
+    }
+
+    /// The servers that have cited `invite`, in a removal or in an answer.
+    pub fn holders_of_invite(&self, invite: &EventId) -> Result<Vec<OwnedServerName>> {
+        self.values("SELECT server FROM unconfirmed_removals WHERE invite_id = ?1", params![invite])
     }
 }
 
@@ -28,6 +36,13 @@ impl Batch {
             "INSERT INTO unconfirmed_removals VALUES (?1, ?2, ?3, ?4, ?5, ?6)
              ON CONFLICT (invite_id, server) DO UPDATE SET event_id = excluded.event_id, pdu = excluded.pdu",
             params![user, room, invite, server, removal.id(), removal.json().get()],
+        );
+    }
+
+    pub fn add_holder_of_invite(&mut self, user: &UserId, invite: &Pdu, server: &ServerName) {
+        self.push(
+            "INSERT INTO unconfirmed_removals VALUES (?1, ?2, ?3, ?4, ?3, '') ON CONFLICT DO NOTHING",
+            params![user, invite.room_id(), invite.id(), server],
         );
     }
 

@@ -1,10 +1,12 @@
-//! Invites that a third server says it has ended, in rooms that we are not in.
+//! Finding out whether an invite or a knock still stands, as long as our own state lacks it.
 //!
-//! We [believe only the inviter's server](crate::outside::ends), and a plain one passes no removal on. So the
-//! removal is kept on disk, and that server is asked for a join's template for as long as the invite stands.
+//! A third server may say that it has ended an invite. We [believe only the inviter's server](crate::outside::ends),
+//! and a plain one passes no removal on. So the removal is kept on disk, and that server is asked for a
+//! join's template for as long as the invite stands.
 //!
-//! An invite can also [fail or lose](doubts), with no removal at all.
+//! Either can also [end without a word to us](doubts).
 
+mod answers;
 mod doubts;
 
 use std::{
@@ -15,30 +17,46 @@ use std::{
 
 use parking_lot::Mutex;
 use ruma::{
-    EventId, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, UserId,
+    EventId, OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, UserId,
     api::federation::membership::prepare_join_event::v1 as make_join, serde::Raw,
 };
 use tokio::{sync::watch, time};
 use wade_graph::{Membership, Pdu, RoomVersion};
+use wade_limits::{RateLimiter, RateLimits, strangers};
 use wade_net::Transport;
 use wade_resync::peer_client::TEMPLATE_LIMITS;
 use wade_rooms::{Result, Rooms};
-use wade_store::{Batch, Store};
-use wade_tasks::{Backoff, spawn_worker};
+use wade_store::{Batch, Store, StreamPosition};
+use wade_tasks::{Backoff, spawn_service, spawn_worker};
 
 use self::doubts::Outcome;
-use crate::outside::{follows, invite_or_knock, parse_as};
+use crate::outside::{follows, invite_or_knock, outside_event, parse_as};
 
-const RETRIES: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_mins(10));
+const RETRIES: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_hours(1));
+/// While somebody has said that it is over, the pauses grow no longer than this.
+const LONGEST_IN_DISPUTE: Duration = Duration::from_mins(10);
+
+/// How often new invites and knocks are looked for, and how many records are read together.
+const LOOK_FOR_NEW: Duration = Duration::from_secs(10);
+const READ_AT_ONCE: u32 = 256;
 
 /// So many servers' removals are kept for one invite.
 const MOST_REMOVALS: usize = 8;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Progress {
+    Over,
+    InDispute,
+    Undisputed,
+}
 
 #[derive(Clone)]
 pub(super) struct DisputedInvites {
     store: Store,
     rooms: Rooms,
     transport: Transport,
+    /// Charged to the inviter's server.
+    inquiries: Arc<RateLimiter<OwnedServerName>>,
     /// Wakes each invite's task.
     tasks: Arc<Mutex<HashMap<OwnedEventId, watch::Sender<()>>>>,
 }
@@ -50,9 +68,39 @@ impl DisputedInvites {
         transport: Transport,
     ) -> wade_store::Result<Self> {
         let noted = store.read(Store::disputed_invites).await?;
-        let invites = Self { store, rooms, transport, tasks: Arc::default() };
+        let inquiries = RateLimiter::new(strangers::INVITE_INQUIRIES, RateLimits::Enforced).into();
+        let invites = Self { store, rooms, transport, inquiries, tasks: Arc::default() };
         noted.into_iter().for_each(|(user, room, invite)| invites.attend(user, room, invite));
+        spawn_service("open invites", invites.clone().attend_to_all());
         Ok(invites)
+    }
+
+    /// Goes by the records, and so finds those too that a restore or an earlier run has left.
+    async fn attend_to_all(self) {
+        let mut since = StreamPosition::default();
+        loop {
+            time::sleep(LOOK_FOR_NEW).await;
+            while since < self.store.position() {
+                let read = move |store: &Store| -> wade_store::Result<_> {
+                    let end =
+                        store.end_of_outside_memberships(since, store.position(), READ_AT_ONCE)?;
+                    Ok((end, store.outside_memberships(since, end)?))
+                };
+                let Ok((end, records)) = self.store.read(read).await else { break };
+                for (user, record) in &records {
+                    if matches!(record.membership, Membership::Invite | Membership::Knock)
+                        && let Some(id) = &record.event_id
+                        && !self.tasks.lock().contains_key(id)
+                    {
+                        self.attend(user.clone(), record.room_id.clone(), id.clone());
+                    }
+                }
+                since = end;
+                if records.is_empty() {
+                    break;
+                }
+            }
+        }
     }
 
     /// Returns once the verified `removal` of `user` is on disk.
@@ -77,38 +125,42 @@ impl DisputedInvites {
         spawn_worker("ask about an invite", async move {
             let mut pause = RETRIES.first;
             loop {
-                match invites.settle(&user, &room, &invite, pause).await {
-                    Ok(true) => {
-                        let mut tasks = invites.tasks.lock();
-                        if !news.has_changed().unwrap_or(false) {
-                            tasks.remove(&invite);
-                            break;
-                        }
+                let progress = invites.settle(&user, &room, &invite, pause).await;
+                let progress = progress.unwrap_or_else(|error| {
+                    tracing::warn!(%room, "an invite stays in dispute: {error}");
+                    Progress::InDispute
+                });
+                if progress == Progress::Over {
+                    let mut tasks = invites.tasks.lock();
+                    if !news.has_changed().unwrap_or(false) {
+                        tasks.remove(&invite);
+                        break;
                     }
-                    Ok(false) => {}
-                    Err(error) => tracing::warn!(%room, "an invite stays in dispute: {error}"),
+                } else if progress == Progress::InDispute {
+                    pause = pause.min(LONGEST_IN_DISPUTE);
                 }
                 // However many removals come, they do not set the pace.
                 time::sleep(RETRIES.first).await;
-                time::timeout(pause.saturating_sub(RETRIES.first), news.changed()).await.ok();
-                pause = RETRIES.after(pause);
+                let woken = time::timeout(pause.saturating_sub(RETRIES.first), news.changed());
+                let begins_a_dispute = woken.await.is_ok() && progress != Progress::InDispute;
+                pause = if begins_a_dispute { RETRIES.first } else { RETRIES.after(pause) };
             }
         });
     }
 
-    /// Says whether the dispute is over. Its `pause` shows for how long it has gone on.
+    /// The `pause` shows for how long the invite has stood, or else its dispute has gone on.
     async fn settle(
         &self,
         user: &UserId,
         room: &RoomId,
         id: &EventId,
         pause: Duration,
-    ) -> Result<bool> {
+    ) -> Result<Progress> {
         let standing = invite_or_knock(&self.store, &self.rooms, user, room).await?;
         if let Some((_, invite)) = standing.filter(|(_, invite)| invite.id() == id) {
-            // The room's graph knows better.
-            if self.is_in(room) {
-                return Ok(false);
+            // The room's graph has it, and knows better for as long as we follow that.
+            if self.is_in(room) && outside_event(&self.store, user, room).await?.is_none() {
+                return Ok(Progress::Undisputed);
             }
             let (removals, others): (Vec<_>, _) =
                 self.kept_for(id).await?.into_iter().partition(|it| {
@@ -119,8 +171,8 @@ impl DisputedInvites {
                 Some(removal) => removal,
                 None => match self.weigh_doubts(user, &invite, others, pause).await? {
                     Outcome::GivesWayTo(event) => *event,
-                    Outcome::Stands => return Ok(!is_disputed),
-                    Outcome::Open => return Ok(false),
+                    Outcome::Stands if !is_disputed => return Ok(Progress::Undisputed),
+                    Outcome::Stands | Outcome::Open => return Ok(Progress::InDispute),
                 },
             };
             let (who, room) = (user.to_owned(), room.to_owned());
@@ -135,7 +187,7 @@ impl DisputedInvites {
         let mut batch = Batch::default();
         batch.forget_unconfirmed_removals(id);
         self.store.commit(batch).await?;
-        Ok(true)
+        Ok(Progress::Over)
     }
 
     fn is_in(&self, room: &RoomId) -> bool {

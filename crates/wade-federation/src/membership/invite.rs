@@ -10,6 +10,7 @@ use ruma::{
     serde::Raw,
 };
 use serde_json::value::to_raw_value;
+use tokio::time;
 use wade_graph::Draft;
 use wade_limits::sizes;
 use wade_net::Limits;
@@ -26,6 +27,7 @@ use crate::preview;
 
 /// The inviter has waited in vain once already.
 const NOTICE: Limits = Limits { timeout: Duration::from_secs(5), max_bytes: 1 << 16 };
+const TO_MEET: Duration = Duration::from_secs(2);
 
 impl Remote {
     /// Sends `invite`, a member event about another server's user, to that server and the room.
@@ -65,7 +67,11 @@ impl Remote {
     /// The invitee's server may have shown them the invite.
     async fn tell_of_failure(&self, content: FailedInvite) {
         let server = content.user_id.server_name().to_owned();
-        if !self.peer_clients.keys.shares(&server, Extension::Heads) {
+        let keys = &self.peer_clients.keys;
+        // An invite can be our first dealing with it, and its keys say whether it takes such a notice.
+        keys.meet([&server].into_iter());
+        time::timeout(TO_MEET, keys.answer_of(&server)).await.ok();
+        if !keys.shares(&server, Extension::Heads) {
             return;
         }
         let (us, now) = (self.identity.server_name.clone(), MilliSecondsSinceUnixEpoch::now());

@@ -377,9 +377,8 @@ fixed! { moderation:
     leaving_a_room_after_a_restore_takes_out_who_joined_since,
 }
 
-known_issues! { untold_bans:
-    an_invite_ends_though_its_synapse_does_not_tell_of_the_ban
-        => "the invite is still shown",
+fixed! { untold_bans:
+    an_invite_ends_though_its_synapse_does_not_tell_of_the_ban,
 }
 
 fixed! { invites:

@@ -1,42 +1,43 @@
-//! Invites that the room may not have, though no event has ended them.
+//! Invites and knocks that the room may not have, though no event that we were sent has ended them.
 //!
 //! An invite fails if our answer to it is lost, and loses if it crosses its sender's ban or demotion. A Wade
-//! server tells us of either, and we then keep the invite itself among its removals, as a doubt. A knock that
-//! an invite replaces is kept there too. The template for a leave shows which of them the room has.
+//! server tells us of either, and we then keep the invite itself among its removals, as a doubt. A plain one
+//! does not even tell us of a ban. So we also ask unprompted, after a minute and then ever more rarely.
+//!
+//! A knock that an invite replaces is kept among its removals too. The template for a leave shows which of
+//! them the room has (journal/asking-about-invites.md).
 
 use std::{collections::BTreeSet, time::Duration};
 
 use futures_util::future::join_all;
 use ruma::{
-    OwnedEventId, RoomId, ServerName, UserId,
-    api::federation::membership::prepare_leave_event::v1 as make_leave, serde::Raw,
+    RoomId, ServerName, UserId, api::federation::membership::prepare_leave_event::v1 as make_leave,
+    serde::Raw,
 };
 use wade_graph::{Draft, Membership, Pdu};
 use wade_protocol::failed_invite::FailedInvite;
 use wade_resync::peer_client::TEMPLATE_LIMITS;
 use wade_rooms::Result;
-use wade_store::Batch;
+use wade_store::{Batch, Store};
 
-use super::DisputedInvites;
+use super::{
+    DisputedInvites,
+    answers::{Answer, ThirdAnswer, believed},
+};
 use crate::outside::{named_servers, outside_event};
 
 /// When the pauses have grown to this, an invite that has succeeded is in the room, and so is a ban that beats it.
 const SETTLED: Duration = Duration::from_mins(2);
+/// When they have grown to this, even a slow inviter has put the invite into the room or given up.
+const UNPROMPTED: Duration = Duration::from_mins(1);
+/// A server that lacks the invite when they have grown to this is not waited for any more.
+const SPREAD: Duration = Duration::from_mins(10);
 const MOST_ASKED: usize = 8;
 
 pub(super) enum Outcome {
     Stands,
     GivesWayTo(Box<Pdu>),
     Open,
-}
-
-/// What a server says when a user is to leave.
-#[derive(PartialEq)]
-enum Answer {
-    Cites(Vec<OwnedEventId>),
-    NothingToLeave,
-    NotInTheRoom,
-    Silent,
 }
 
 impl DisputedInvites {
@@ -49,7 +50,6 @@ impl DisputedInvites {
         if let Some((_, invite)) = outside_event(&self.store, &user_id, &room_id).await?
             && invite.id() == event_id
             && invite.sender().server_name() == origin
-            && !self.is_in(&room_id)
         {
             self.note(&user_id, &event_id, &invite).await?;
             self.settle(&user_id, &room_id, &event_id, Duration::ZERO).await?;
@@ -65,43 +65,36 @@ impl DisputedInvites {
         kept: Vec<Pdu>,
         pause: Duration,
     ) -> Result<Outcome> {
-        let (room, inviters) = (invite.room_id(), invite.sender().server_name());
+        let room = invite.room_id();
         let is_doubted = kept.iter().any(|it| it.id() == invite.id());
-        if kept.is_empty() {
+        if !is_doubted && pause < UNPROMPTED {
             return Ok(Outcome::Stands);
-        } else if !is_doubted && pause < SETTLED {
-            return Ok(Outcome::Open);
         }
-        let mut answers = vec![self.ask(inviters, room, user).await];
-        if answers == [Answer::NotInTheRoom] {
-            answers = self.ask_others(inviters, room, user).await?;
-        }
-        let is_cited = |event: &Pdu| {
-            let id = event.id().to_owned();
-            answers.iter().any(|it| matches!(it, Answer::Cites(ids) if ids.contains(&id)))
-        };
+        let undecided = if is_doubted { Outcome::Open } else { Outcome::Stands };
+        let answers = self.answers_about(user, invite, is_doubted, pause).await?;
+        let is_cited = |event: &Pdu| answers.iter().any(|it| it.cites(event.id()));
         let knock = kept.into_iter().find(|it| it.membership() == Some(Membership::Knock));
         if !is_cited(invite) {
             if self.is_joining(room, user).await? {
-                return Ok(Outcome::Open);
+                return Ok(undecided);
             } else if let Some(knock) = knock.filter(is_cited) {
                 return Ok(Outcome::GivesWayTo(knock.into()));
             } else if answers.contains(&Answer::Silent) && pause < SETTLED {
-                return Ok(Outcome::Open);
-            } else if is_doubted && answers.contains(&Answer::NothingToLeave) {
+                return Ok(undecided);
+            } else if answers.contains(&Answer::NothingToLeave) {
                 let leave = Draft::membership(user, user, Membership::Leave, [].into());
                 let leave = self.rooms.unheard_leave(room, leave, Some(invite.id().into())).await?;
                 return Ok(Outcome::GivesWayTo(leave.into()));
             } else if answers.contains(&Answer::Silent) {
-                return Ok(Outcome::Open);
+                return Ok(undecided);
             }
         }
         // The others may lag, and a further doubt may have come while we asked.
-        if pause < SETTLED {
-            return Ok(Outcome::Open);
+        if !is_doubted || pause < SETTLED {
+            return Ok(undecided);
         }
         let mut batch = Batch::default();
-        batch.forget_unconfirmed_removal(invite.id(), inviters);
+        batch.forget_unconfirmed_removal(invite.id(), invite.sender().server_name());
         self.store.commit(batch).await?;
         Ok(Outcome::Stands)
     }
@@ -112,21 +105,53 @@ impl DisputedInvites {
         Ok(self.store.read(move |store| store.join_began(&room, &user)).await?.is_some())
     }
 
-    /// Asks the servers that the invite names.
-    async fn ask_others(
+    /// Asks the server that made `invite` or took the knock, and if need be those that it names. Gives the
+    /// answers that are [`believed`].
+    async fn answers_about(
         &self,
-        inviters: &ServerName,
-        room: &RoomId,
         user: &UserId,
+        invite: &Pdu,
+        is_doubted: bool,
+        pause: Duration,
     ) -> Result<Vec<Answer>> {
-        let (who, id) = (user.to_owned(), room.to_owned());
-        let record = self.store.read(move |store| store.membership(&who, &id)).await?;
+        let (room, payer) = (invite.room_id(), invite.sender().server_name().to_owned());
+        let (who, place, id) = (user.to_owned(), room.to_owned(), invite.id().to_owned());
+        let read = move |store: &Store| -> wade_store::Result<_> {
+            Ok((store.membership(&who, &place)?, store.holders_of_invite(&id)?))
+        };
+        let (record, holders) = self.store.read(read).await?;
         let outside = record.and_then(|it| it.outside);
-        let mut named = BTreeSet::from_iter(outside.iter().flat_map(|it| named_servers(room, it)));
-        named.retain(|it| it != inviters && it != user.server_name());
-        let asked =
-            Vec::from_iter(named.iter().take(MOST_ASKED).map(|it| self.ask(it, room, user)));
-        Ok(join_all(asked).await)
+        let named =
+            outside.iter().flat_map(|it| [it.via.clone(), named_servers(room, it)].concat());
+        let mut seen = BTreeSet::from([user.server_name().to_owned()]);
+        let mut servers =
+            [payer.clone()].into_iter().chain(named).filter(|it| seen.insert(it.clone()));
+        let Some(first) = servers.next() else { return Ok(Vec::new()) };
+        let mut others = Vec::from_iter(servers.take(MOST_ASKED));
+
+        let first = self.ask(&first, room, user).await;
+        if first.is_informed() {
+            // They can stand in for it later only if they are seen to have the invite while that stands.
+            let is_new = (UNPROMPTED..SPREAD).contains(&pause) && first.cites(invite.id());
+            others.retain(|it| is_new && !holders.contains(it));
+        } else if first == Answer::Silent && pause < UNPROMPTED {
+            others.clear();
+        }
+        others.retain(|_| self.inquiries.spend(&payer, 1).is_ok());
+        let answers = join_all(Vec::from_iter(others.iter().map(|it| self.ask(it, room, user))));
+
+        let (mut batch, mut thirds) = (Batch::default(), Vec::new());
+        for (server, answer) in others.iter().zip(answers.await) {
+            let has_cited_it_before = holders.contains(server);
+            if !has_cited_it_before && answer.cites(invite.id()) {
+                batch.add_holder_of_invite(user, invite, server);
+            }
+            thirds.push(ThirdAnswer { answer, has_cited_it_before });
+        }
+        if !batch.is_empty() {
+            self.store.commit(batch).await?;
+        }
+        Ok(believed(first, is_doubted, thirds))
     }
 
     async fn ask(&self, server: &ServerName, room: &RoomId, user: &UserId) -> Answer {

@@ -1,4 +1,4 @@
-//! A third server ends an invite that a plain server has made.
+//! An invite ends though its own server sends no event that ends it.
 
 use super::{has_membership, public_room};
 use crate::harness::{Speaks, World, eventually};
@@ -31,4 +31,24 @@ async fn a_ban_ends_an_invite_once_the_inviters_server_answers_though_we_have_re
     gate.release();
 
     eventually("the invite has ended", async || (!is_invited().await).then_some(())).await;
+}
+
+#[tokio::test]
+async fn an_invite_whose_answer_was_lost_ends_whether_we_are_in_the_room_or_have_never_met() {
+    for is_in_the_room in [true, false] {
+        let world = World::new();
+        let (hub, (home, gate)) = tokio::join!(world.wade(), world.gated_wade());
+        let ((ada, room), bob, cleo) =
+            tokio::join!(public_room(&hub), home.user("bob"), home.user("cleo"));
+        if is_in_the_room {
+            cleo.join(&room, hub.name()).await;
+            super::converge(&ada, &cleo, &room).await;
+        }
+        gate.lose_answers("/invite/");
+
+        assert_ne!(ada.act(&room, "invite", &bob).await.status, 200);
+
+        let is_gone = async || bob.sync(None).await["rooms"]["invite"].get(&room).is_none();
+        eventually("the invite has ended", async || is_gone().await.then_some(())).await;
+    }
 }
