@@ -109,6 +109,7 @@ pub use self::{
     view::{
         Access, CommonDescendant, Cut, Disclosed, Excerpt, GapReach, HeadStatus, HistoryPage,
         Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp, Missed, Order, Outgoing,
-        Scroll, Shown, StateAccess, StateBehindGap, StateIds, View, precheck::Precheck,
+        Scroll, Shown, StateAccess, StateBehindGap, StateIds, SynapseScroll, View,
+        precheck::Precheck,
     },
 };

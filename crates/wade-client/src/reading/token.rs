@@ -5,7 +5,9 @@ use std::fmt;
 use ruma::api::Direction;
 use serde::{Serialize, Serializer};
 use wade_http::MatrixError;
-use wade_rooms::{Display, HistoryIndex, LogEntry, LogIndex, Mark, Order, Result, View};
+use wade_rooms::{
+    Display, HistoryIndex, LogEntry, LogIndex, Mark, Order, Result, SynapseScroll, View,
+};
 use wade_store::{
     Moment, Store, StreamPosition,
     change_index::{Cursor, MemoryPosition},
@@ -93,7 +95,12 @@ impl Token {
                 let (mut order, field) =
                     (Order::new(StreamPosition(as_of)), |n| more.get(n).copied());
                 order.newest = field(2).map_or(order.newest, row);
-                let overtaken = more.get(3..).unwrap_or_default().as_chunks().0;
+                let (overtaken, synapse) = more.get(3..).unwrap_or_default().as_chunks();
+                if let &[is_forward, depth, at] = synapse {
+                    let direction =
+                        if is_forward == 1 { Direction::Forward } else { Direction::Backward };
+                    order.synapse = Some(SynapseScroll { direction, depth, row: row(at) });
+                }
                 for (entry, &[anchor, rank, at, as_of]) in order.overtaken.iter_mut().zip(overtaken)
                 {
                     *entry = Some((place(anchor, rank, at), StreamPosition(as_of)));
@@ -135,6 +142,11 @@ impl Token {
         };
         let moment = Moment { position: StreamPosition(ordering.parse().ok()?), run: 0 };
         store.has_seen(moment).then_some(Self::Stream(moment, MemoryPosition::default()))
+    }
+
+    /// The depth in `text`, if that is the end of a page of Synapse's. [`Self::parse`] gives the rest of it.
+    pub(crate) fn synapses_depth(text: &str) -> Option<u64> {
+        text.strip_prefix('t')?.split('_').next()?.split_once('-')?.0.parse().ok()
     }
 
     /// For where only a token from a sync will do.
@@ -208,7 +220,10 @@ impl fmt::Display for Token {
                 write!(f, "{}_{}_{run}_", order.as_of.0, position.0)?;
                 write!(f, "{}_{waits}_{}", synced_until.0, order.newest.0)?;
                 let mut overtaken = order.overtaken.into_iter().flatten();
-                overtaken.try_for_each(|(at, as_of)| write!(f, "_{}_{}", place(at), as_of.0))
+                overtaken.try_for_each(|(at, as_of)| write!(f, "_{}_{}", place(at), as_of.0))?;
+                order.synapse.map_or(Ok(()), |SynapseScroll { direction, depth, row }| {
+                    write!(f, "_{}_{depth}_{}", u8::from(direction == Direction::Forward), row.0)
+                })
             }
         }
     }

@@ -13,7 +13,8 @@ use wade_graph::{Membership, Pdu};
 use wade_http::{Incoming, Json, JsonStream, Result};
 use wade_index::Indexer;
 use wade_rooms::{
-    Cut, HistoryIndex, HistoryPage, LogEntry, LogIndex, Order, Room, Rooms, Scroll, View,
+    Cut, HistoryIndex, HistoryPage, LogEntry, LogIndex, Order, Room, Rooms, Scroll, SynapseScroll,
+    View,
 };
 use wade_store::{Moment, Store};
 
@@ -197,6 +198,7 @@ struct Pager {
     synced_from: LogIndex,
     /// As in [`Order`].
     newest: LogIndex,
+    synapse: Option<SynapseScroll>,
     /// Where the page before ended.
     resumes: Option<Bookmark>,
 }
@@ -213,6 +215,17 @@ impl Pager {
         to: Option<Token>,
     ) -> Result<(Self, Range<HistoryIndex>)> {
         let reach = viewer.reach()?.ok_or_else(not_in_room)?.log_end;
+        let synapse = match (from, request.from.as_deref().and_then(Token::synapses_depth)) {
+            (Some(token @ Token::Stream(..)), Some(depth)) => Some(SynapseScroll {
+                direction: request.dir,
+                depth,
+                row: token.place(&viewer.view)?,
+            }),
+            _ => None,
+        };
+        let resumed = synapse.map(|it| viewer.view.resume_from_synapse(it)).transpose()?;
+        let now = viewer.view.store().latest_moment()?;
+        let from = resumed.map(|row| Token::Place(row, now)).or(from);
         let (start, end) = match request.dir {
             Direction::Forward => (from, to),
             Direction::Backward => (to, from),
@@ -243,17 +256,28 @@ impl Pager {
         let rows = first_row..if viewer.is_joined() { LogIndex::MAX } else { reach };
         let end = end.min(HistoryIndex::before(reach));
         let newest = row_before(end);
-        let pager =
-            Self { room, viewer, request, rows, synced_until, synced_from, newest, resumes };
+        let pager = Self {
+            room,
+            viewer,
+            request,
+            rows,
+            synced_until,
+            synced_from,
+            newest,
+            synapse,
+            resumes,
+        };
         Ok((pager, start..end))
     }
 
     /// The latest order that this page can have.
     async fn order(&self) -> Result<Order> {
-        let (resumes, direction, newest) = (self.resumes, self.request.dir, self.newest);
+        let (&Self { resumes, newest, synapse, .. }, direction) = (self, self.request.dir);
         let read = self.room.read(move |view| match resumes {
             Some(Bookmark { at, order, .. }) => view.order_from(at, direction, order),
-            None => Ok(Order { newest, ..Order::new(view.store().latest_moment()?.position) }),
+            None => {
+                Ok(Order { newest, synapse, ..Order::new(view.store().latest_moment()?.position) })
+            }
         });
         Ok(read.await?)
     }

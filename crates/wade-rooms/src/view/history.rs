@@ -9,7 +9,7 @@ use wade_store::{
     rooms::{Display, HistoryIndex, LogIndex, LogRow},
 };
 
-use super::{LogEntry, View, visibility::MAX_PROFILE_CHANGES};
+use super::{LogEntry, SynapseScroll, View, visibility::MAX_PROFILE_CHANGES};
 use crate::{
     Gap, Result,
     engine::{AfterGaps, OPEN_GAPS_FIELD, Unsettled, may_be_secret_below, unsettled_field},
@@ -36,11 +36,13 @@ pub struct Order {
     pub newest: LogIndex,
     /// Where it stood, and in what order, each time that rows moved past it. It has had those rows.
     pub overtaken: [Option<(HistoryIndex, StreamPosition)>; 4],
+    /// What Synapse has given is left out, if the scroll began there.
+    pub synapse: Option<SynapseScroll>,
 }
 
 impl Order {
     pub fn new(as_of: StreamPosition) -> Self {
-        Self { as_of, newest: LogIndex::MAX, overtaken: [None; _] }
+        Self { as_of, newest: LogIndex::MAX, overtaken: [None; _], synapse: None }
     }
 }
 
@@ -110,7 +112,12 @@ impl View {
         }
         self.preload(shown.iter().map(|(_, row)| row.event))?;
         let entries = shown.into_iter().map(|(index, row)| Ok((index, self.entry(row)?)));
-        Ok(HistoryPage { entries: entries.collect::<Result<_>>()?, rest })
+        let mut entries = entries.collect::<Result<Vec<_>>>()?;
+        if let Some(synapse) = scroll.order.synapse.filter(|it| it.direction == direction) {
+            let imported = ..self.end_of_import()?;
+            entries.retain(|(_, it)| !(imported.contains(&it.log_index) && synapse.has_given(it)));
+        }
+        Ok(HistoryPage { entries, rest })
     }
 
     /// The order in which a user goes on who has come to `at`. It is the latest, even if rows have moved

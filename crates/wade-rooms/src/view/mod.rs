@@ -7,6 +7,7 @@ mod erased;
 mod excerpts;
 mod heads;
 mod history;
+mod imported_scrolls;
 mod join_state;
 mod latest_rows;
 mod lost_settings;
@@ -43,6 +44,7 @@ pub use self::{
     excerpts::{Cut, Excerpt, Links},
     heads::compare::{HeadStatus, LaggingPeer, Missed},
     history::{GapReach, HistoryPage, Order, Scroll},
+    imported_scrolls::SynapseScroll,
     made_up::MadeUp,
     redaction::Shown,
     told_states::{

@@ -139,9 +139,8 @@ fixed! { starting:
     a_certificate_with_latin_1_before_it_is_read,
 }
 
-known_issues! { imports:
-    a_scroll_through_a_fork_goes_on_after_an_import
-        => "the messages come so often",
+fixed! { imports:
+    a_scroll_through_a_fork_goes_on_after_an_import,
 }
 
 known_issues! { lost_leaves:
