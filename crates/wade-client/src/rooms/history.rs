@@ -1,6 +1,10 @@
 //! Paging through a room's history, and fetching what is not here when a user scrolls back to it.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{
+    ops::{Not, Range},
+    sync::Arc,
+    time::Duration,
+};
 
 use ruma::api::{
     Direction,
@@ -82,6 +86,9 @@ struct Messages {
     chunk: Vec<ClientEvent>,
     #[serde(skip_serializing_if = "Option::is_none")]
     state: Option<Listing>,
+    /// The page passes a place where events are missing, which may yet come.
+    #[serde(rename = "org.riverbendcommons.incomplete", skip_serializing_if = "Not::not")]
+    is_incomplete: bool,
 }
 
 impl Messages {
@@ -97,7 +104,7 @@ impl Messages {
         let chunk =
             viewer.present_bundled(entries.into_iter().map(|it| it.event), Context::Alone)?;
         let state = members.map(|members| Listing::new(viewer, members, Context::Alone));
-        Ok(Self { start, end, chunk, state })
+        Ok(Self { start, end, chunk, state, is_incomplete: false })
     }
 }
 
@@ -136,13 +143,21 @@ pub(crate) async fn messages(
     let (pager, first) = (Arc::new(pager), near_end(&range, direction));
 
     let (page, order) = match direction {
-        Direction::Forward => pager.page_forward(&remote, range).await?,
-        Direction::Backward => pager.page_back_to_open_gap(&remote, range).await?,
+        Direction::Forward => pager.page_forward(&remote, range.clone()).await?,
+        Direction::Backward => pager.page_back_to_open_gap(&remote, range.clone()).await?,
     };
+    let passed = match (direction, &page.rest) {
+        (_, None) => range,
+        (Direction::Forward, Some(rest)) => range.start..rest.start,
+        (Direction::Backward, Some(rest)) => rest.end..range.end,
+    };
+    let rows = pager.rows.clone();
+    let is_incomplete = room.read(move |view| view.passes_a_gap(&passed, &rows, direction)).await?;
     indexer.catch_up(&room).await;
     let render = move |store: &Store| {
         let now = store.latest_moment()?;
-        pager.render(Token::Place(first.anchor, now), page, order, now)
+        let messages = pager.render(Token::Place(first.anchor, now), page, order, now);
+        messages.map(|messages| Messages { is_incomplete, ..messages })
     };
     Ok(stream(store.read(render).await?))
 }

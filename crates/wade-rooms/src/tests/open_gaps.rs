@@ -1,6 +1,9 @@
 //! A user who scrolls back waits where the timeline has passed a backlog, for as long as that is coming.
 
-use std::time::{Duration, Instant};
+use std::{
+    ops::Range,
+    time::{Duration, Instant},
+};
 
 use ruma::{OwnedEventId, api::Direction};
 
@@ -152,13 +155,22 @@ fn ancestors_that_a_mere_member_may_be_making_up_hold_up_a_scroll_only_for_minut
 
 /// Until it comes, it looks the same as the invented parent of the next test.
 #[test]
-#[should_panic(expected = "known issue: a scroll skips a backlog that has stalled")]
-fn a_gap_stays_open_though_the_backlog_of_mere_members_stalls_for_a_minute() {
+fn a_page_that_passes_a_stalled_backlog_of_mere_members_is_flagged_until_that_has_come() {
     let mut scene = Scene::with_backlog_of(EVE, 1, [EVE, FAY]);
+    let is_flagged = |scene: &Scene, range: Range<HistoryIndex>| {
+        let rows = LogIndex::MIN..LogIndex::MAX;
+        scene.server.view().passes_a_gap(&range, &rows, Direction::Backward).unwrap()
+    };
+    let all = HistoryIndex::before(LogIndex::MIN)..HistoryIndex::before(LogIndex::MAX);
+    let gap = scene.server.view().open_gap(&all).unwrap().unwrap();
 
     (0..4).for_each(|_| scene.pass(15));
+    scene.server.restart();
 
-    assert!(scene.is_open(), "known issue: a scroll skips a backlog that has stalled");
+    assert!(is_flagged(&scene, all.clone()) && is_flagged(&scene, all.start..gap));
+    assert!(!is_flagged(&scene, gap..all.end));
+    scene.give(&scene.backlog[0].clone(), Arrival::Fetched);
+    assert!(!is_flagged(&scene, all));
 }
 
 #[test]

@@ -12,7 +12,10 @@ use wade_store::{
 use super::{LogEntry, SynapseScroll, View, visibility::MAX_PROFILE_CHANGES};
 use crate::{
     Gap, Result,
-    engine::{AfterGaps, OPEN_GAPS_FIELD, Unsettled, may_be_secret_below, unsettled_field},
+    engine::{
+        AfterGaps, OPEN_GAPS_FIELD, STALLED_GAPS_FIELD, Unsettled, may_be_secret_below,
+        unsettled_field,
+    },
 };
 
 /// Which rows a user is paging through, and in the order of what moment.
@@ -275,13 +278,30 @@ impl View {
 
     /// The last place in `range` before which events are missing that are still being fetched.
     pub fn open_gap(&self, range: &Range<HistoryIndex>) -> Result<Option<HistoryIndex>> {
-        let rows = self.store().room_field::<AfterGaps>(self.number(), OPEN_GAPS_FIELD)?;
-        let mut last = None;
-        for row in rows.unwrap_or_default().into_keys() {
-            let at = self.history_index(row, StreamPosition(u64::MAX))?;
-            last = last.max(Some(at).filter(|&at| range.start < at && at <= range.end));
-        }
-        Ok(last)
+        let places = self.places_after_gaps(OPEN_GAPS_FIELD)?.into_iter();
+        Ok(places.filter(|&at| range.start < at && at <= range.end).max())
+    }
+
+    /// Whether events are missing in the `range` that a page of `rows` has covered. A gap is just before its
+    /// place, so a page that goes backwards may end there, and the next one passes it.
+    pub fn passes_a_gap(
+        &self,
+        range: &Range<HistoryIndex>,
+        rows: &Range<LogIndex>,
+        direction: Direction,
+    ) -> Result<bool> {
+        let is_passed = |at: &HistoryIndex| match direction {
+            Direction::Forward => range.contains(at),
+            Direction::Backward => range.start < *at && *at <= range.end,
+        };
+        let places = [OPEN_GAPS_FIELD, STALLED_GAPS_FIELD].map(|it| self.places_after_gaps(it));
+        let places = places.into_iter().collect::<Result<Vec<_>>>()?.concat();
+        Ok(places.iter().any(|at| rows.contains(&at.row) && is_passed(at)))
+    }
+
+    fn places_after_gaps(&self, field: &str) -> Result<Vec<HistoryIndex>> {
+        let rows = self.store().room_field::<AfterGaps>(self.number(), field)?.unwrap_or_default();
+        rows.into_keys().map(|row| self.history_index(row, StreamPosition(u64::MAX))).collect()
     }
 
     /// The first row that follows all the messages in `rows` which no timeline has, in the order of

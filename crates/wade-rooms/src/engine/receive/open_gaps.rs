@@ -2,7 +2,7 @@
 //!
 //! A user who scrolls back stops there until they have come. Any member can cite an event that does not
 //! exist, so unless a witness has built on the gap, that lasts only while events keep coming that may belong
-//! there. What comes afterwards has a [notice](crate::engine::gap_notices).
+//! there. A page that passes it afterwards is flagged, and what still comes has a [notice](crate::engine::gap_notices).
 
 use std::{
     collections::{BTreeMap, HashSet, VecDeque},
@@ -25,6 +25,7 @@ use crate::{
 };
 
 pub(crate) const OPEN_GAPS_FIELD: &str = "open gaps";
+pub(crate) const STALLED_GAPS_FIELD: &str = "stalled gaps";
 
 /// How long a gap stays open while nothing comes: time to ask several servers, and for their keys.
 const AT_A_STANDSTILL: Duration = Duration::from_secs(20);
@@ -33,6 +34,8 @@ const AT_A_STANDSTILL: Duration = Duration::from_secs(20);
 const LONGEST: Duration = Duration::from_mins(8);
 /// After an outage thousands of messages lack parents, and their gaps are nearly all the same one.
 const MOST_OPEN: usize = 64;
+/// Those behind invented parents are never filled. The oldest are forgotten first.
+const MOST_STALLED: usize = 256;
 /// Among so many of the events that wait behind a gap, one of a witness is sought.
 const MOST_SEARCHED: usize = 1024;
 
@@ -41,6 +44,8 @@ pub(crate) type AfterGaps = BTreeMap<LogIndex, OwnedEventId>;
 
 pub(crate) struct OpenGaps {
     rows: Saved<AfterGaps>,
+    /// Those at which a scroll no longer stops, until they are filled.
+    stalled: Saved<AfterGaps>,
     /// After a restart each has its whole time again.
     times: BTreeMap<LogIndex, Times>,
     /// Whether the last commit left rows that are not in their places.
@@ -73,7 +78,8 @@ fn may_precede(event: &Pdu, arrival: Arrival, message: &Pdu) -> bool {
 impl OpenGaps {
     pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
         let rows = Saved::load(cache, OPEN_GAPS_FIELD)?;
-        Ok(Self { rows, times: BTreeMap::new(), is_sorting: false })
+        let stalled = Saved::load(cache, STALLED_GAPS_FIELD)?;
+        Ok(Self { rows, stalled, times: BTreeMap::new(), is_sorting: false })
     }
 
     pub(crate) fn next_due(&self) -> Option<Instant> {
@@ -84,11 +90,20 @@ impl OpenGaps {
         self.rows.remove(&row);
         self.times.remove(&row);
     }
+
+    fn stall(&mut self, row: LogIndex, message: OwnedEventId) {
+        self.close(row);
+        self.stalled.insert(row, message);
+        if self.stalled.len() > MOST_STALLED {
+            self.stalled.pop_first();
+        }
+    }
 }
 
 impl Part for OpenGaps {
     fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
         self.rows.save(cache, batch);
+        self.stalled.save(cache, batch);
     }
 }
 
@@ -155,10 +170,12 @@ impl Engine {
                 continue;
             }
             // If every peer has gone for good, the history that we hold must not be out of reach.
-            if now < times.last_progress + LONGEST && self.is_built_on(message, &witnesses)? {
+            if now < times.last_progress + LONGEST
+                && self.is_built_on(message.clone(), &witnesses)?
+            {
                 self.open_gaps.times.entry(row).and_modify(|it| it.built_on = Some(now));
             } else {
-                self.open_gaps.close(row);
+                self.open_gaps.stall(row, message);
             }
         }
         Ok(())
@@ -190,8 +207,11 @@ impl Engine {
         self.open_gaps.is_sorting = self.history_order.has_work();
         let is_filled = |id: &EventId| !self.open_gaps.is_sorting && self.pending.get(id).is_none();
         let filled = self.open_gaps.rows.iter().filter(|(_, id)| is_filled(id));
-        for row in Vec::from_iter(filled.map(|(&row, _)| row)) {
-            self.open_gaps.close(row);
+        let filled = Vec::from_iter(filled.map(|(&row, _)| row));
+        let stalled = self.open_gaps.stalled.iter().filter(|(_, id)| is_filled(id));
+        for row in Vec::from_iter(stalled.map(|(&row, _)| row)) {
+            self.open_gaps.stalled.remove(&row);
         }
+        filled.into_iter().for_each(|row| self.open_gaps.close(row));
     }
 }

@@ -264,3 +264,16 @@ async fn a_receipt_covers_the_late_messages_that_belong_before_it_though_they_co
     bob.say(room, "Six").await;
     assert_eq!(unread().await, 1);
 }
+
+#[tokio::test]
+async fn a_page_that_passes_missing_messages_is_flagged_until_they_have_come() {
+    let scene = Scene::new().await;
+    let path = format!("/rooms/{}/messages?dir=f&limit=100", scene.room);
+    let flag = async || scene.ada.get(&path).await.ok()["org.riverbendcommons.incomplete"].take();
+    assert_eq!(flag().await, true);
+
+    scene.deliver(0).await;
+    scene.deliver(1).await;
+
+    eventually("the page is whole", async || flag().await.is_null().then_some(())).await;
+}
