@@ -13,6 +13,7 @@ mod resume;
 mod server_list;
 mod sweep;
 mod unanswered;
+mod way_back;
 
 use std::time::{Duration, Instant};
 
@@ -143,7 +144,10 @@ impl Remote {
         occasion: Occasion,
     ) -> Result<(), RemoteError> {
         let span = tracing::info_span!("join", room = %join.room, user = %join.user);
-        Ok(joined(spawn(self.clone().join_in_turn(join, occasion).instrument(span))).await?)
+        let asked = time::Instant::now();
+        joined(spawn(self.clone().join_in_turn(join.clone(), occasion).instrument(span))).await?;
+        self.fetch_way_to_last_event(&join, asked).await;
+        Ok(())
     }
 
     async fn join_in_turn(self, join: BegunJoin, occasion: Occasion) -> Result<()> {

@@ -34,6 +34,12 @@ impl Room {
         self.writer.call(move |engine| engine.missing_from_template(&user, &template)).await
     }
 
+    /// Whether the next event of `user` would leave out their last from an earlier participation, only
+    /// because the history of our absence is missing. That would show whether it is safe to cite.
+    pub async fn lacks_way_to_last_event(&self, user: OwnedUserId) -> Result<bool> {
+        self.writer.call(move |engine| engine.lacks_way_to_last_event(&user)).await
+    }
+
     /// Begins a participation in the room. If one of our users is in it already, the join is instead
     /// received like any event, and may still be pending when this returns. Fails with
     /// [`Error::PartialState`] if the join has come by another way and does not count, and must be made again.

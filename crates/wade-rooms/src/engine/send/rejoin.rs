@@ -44,6 +44,13 @@ struct LastSent {
     cited_by: Option<EventIndex>,
 }
 
+/// What becomes of a user's last event.
+enum Citing {
+    Due(EventIndex),
+    /// With whether the other parents descend from it.
+    LeftOut(Descent),
+}
+
 impl Engine {
     /// Before a new participation begins. Only the disk is consulted, so a restart changes nothing.
     pub(crate) fn record_last_sent(&mut self) -> Result<()> {
@@ -176,13 +183,35 @@ impl Engine {
         Ok(())
     }
 
-    /// What `user` must cite beside `parents`. An event whose state no peer would supply is left out,
-    /// since all that followed it would wait for that (ruling 5).
+    /// See [`crate::Room::lacks_way_to_last_event`].
+    pub(crate) fn lacks_way_to_last_event(&mut self, user: &UserId) -> Result<bool> {
+        let heads = Vec::from_iter(self.heads.to_cite());
+        let citing = self.weigh_last_event(user, &heads)?;
+        Ok(matches!(citing, Some(Citing::LeftOut(Descent::Unknown))))
+    }
+
+    /// What `user` must cite beside `parents`.
     pub(crate) fn uncited_last_event(
         &mut self,
         user: &UserId,
         parents: &[EventIndex],
     ) -> Result<Option<EventIndex>> {
+        match self.weigh_last_event(user, parents)? {
+            Some(Citing::Due(last)) => return Ok(Some(last)),
+            // Under partial state the question is asked again, since full state may answer it differently.
+            Some(_) if !self.join.is_partial() => drop(self.last_sent.0.remove(user)),
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    /// `None` if there is nothing to cite. An event whose state no peer would supply is left out, since all
+    /// that followed it would wait for that (ruling 5).
+    fn weigh_last_event(
+        &mut self,
+        user: &UserId,
+        parents: &[EventIndex],
+    ) -> Result<Option<Citing>> {
         let Some(&sent) = self.last_sent.0.get(user) else { return Ok(None) };
         let (last, meta) =
             (self.buffer.event(sent.last_event)?, self.buffer.meta(sent.last_event)?);
@@ -193,7 +222,8 @@ impl Engine {
         if !has_state || self.is_followed(sent)? || self.is_known_to_follow(sent, state)? {
             return Ok(None);
         }
-        let is_due = match ancestry::any_descends(&mut self.buffer, parents.to_vec(), &last)? {
+        let descent = ancestry::any_descends(&mut self.buffer, parents.to_vec(), &last)?;
+        let is_due = match descent {
             Descent::Yes => false,
             descent if self.join.is_partial() => self.seems_safe_to_cite(&last, descent, state)?,
             descent => {
@@ -208,11 +238,7 @@ impl Engine {
                     || descent == Descent::No && (is_joined_in(merged)? || !is_joined_in(state)?)
             }
         };
-        // Under partial state the question is asked again, since full state may answer it differently.
-        if !is_due && !self.join.is_partial() {
-            self.last_sent.0.remove(user);
-        }
-        Ok(is_due.then_some(last.index))
+        Ok(Some(if is_due { Citing::Due(last.index) } else { Citing::LeftOut(descent) }))
     }
 
     /// Whether, as far as the partial `state` can tell, a merge with the branch of `last` undoes no join.

@@ -316,7 +316,6 @@ fn a_message_follows_its_senders_last_after_a_return_to_a_closed_room_by_a_secon
 }
 
 #[test]
-#[should_panic(expected = "known issue: a message does not descend from its sender's last")]
 fn a_message_follows_its_senders_last_though_that_lies_behind_another_join_rule() {
     let (mut server, mut model, heard) = under_full_state();
     let start = model.order.len();
@@ -328,11 +327,15 @@ fn a_message_follows_its_senders_last_though_that_lies_behind_another_join_rule(
         heard = [model.add_after(message(FOUNDER, "Meanwhile"), &heard, &[])];
     }
     returns(&mut server, &mut model, &heard);
+    let ada = ADA.try_into().unwrap();
+    assert!(server.engine.lacks_way_to_last_event(ada).unwrap());
+    // The join does this before it returns.
+    server.store_outliers(&model, model.order.clone());
+    assert!(!server.engine.lacks_way_to_last_event(ada).unwrap());
 
     let second = says(&mut server, &mut model, ADA);
 
-    let follows = descends(&model, &second, &first);
-    assert!(follows, "known issue: a message does not descend from its sender's last");
+    assert!(descends(&model, &second, &first));
 }
 
 #[test]

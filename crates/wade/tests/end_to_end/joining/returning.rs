@@ -1,9 +1,10 @@
 //! Joining a room again, through a resident that has not heard how our users went.
 
+use ruma::api::federation::event::get_event::v1 as get_event;
 use serde_json::json;
 
 use super::{Pen, converge, has_membership, pdu, promote, public_room, push};
-use crate::harness::{Puppet, Speaks, User, World, eventually};
+use crate::harness::{Puppet, Speaks, User, World, eventually, texts};
 
 async fn is_joined(user: &User) -> bool {
     user.get("/joined_rooms").await.ok()["joined_rooms"] != json!([])
@@ -249,4 +250,31 @@ async fn a_user_whose_leave_had_lost_in_resolution_is_given_the_whole_state_on_j
     let sync = dee.sync(before["next_batch"].as_str()).await;
     let state = sync["rooms"]["join"][&room]["state"]["events"].as_array().unwrap();
     assert!(state.iter().any(|event| event["type"] == "m.room.create"), "{sync}");
+}
+
+#[tokio::test]
+async fn a_returning_users_message_follows_one_that_crossed_her_kick_though_the_levels_have_changed()
+ {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
+    let ((ada, room), dee) = tokio::join!(public_room(&hub), home.user("dee"));
+    dee.join(&room, hub.name()).await;
+    converge(&dee, &ada, &room).await;
+    gate.invent("/send/", json!({ "pdus": {} }));
+    let first = dee.say(&room, "Wait").await;
+    ada.act(&room, "kick", &dee).await.ok();
+    eventually("Dee is out", async || (!is_joined(&dee).await).then_some(())).await;
+    ada.say(&room, "She has gone").await;
+    promote(&ada, &room, "@cleo:example.org").await;
+    for _ in 0..3 {
+        ada.say(&room, "Meanwhile").await;
+    }
+    gate.hold("/state");
+
+    dee.join(&room, hub.name()).await;
+    let second = dee.say(&room, "I am back").await;
+
+    let request = get_event::Request::new(second.parse().unwrap());
+    let answer = Puppet::in_place_of(&world, &hub).ask(home.name(), request).await.ok();
+    assert!(texts(&answer["pdus"][0]["prev_events"], "").contains(&first), "{answer}");
 }
