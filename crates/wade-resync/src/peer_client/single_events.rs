@@ -93,6 +93,14 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: a huge state takes over a hundred attempts")]
+    async fn a_huge_state_is_fetched_in_a_hundred_attempts_from_servers_that_give_ten_events_a_second()
+     {
+        let left = left_after(100, 10, Duration::ZERO).await;
+        assert!(left == 0, "known issue: a huge state takes over a hundred attempts");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_slow_server_that_fails_at_once_soon_gives_way_to_the_next() {
         let began = Instant::now();
         left_after(1, 10, Duration::ZERO).await;

@@ -283,7 +283,9 @@ async fn a_rejoin_is_told_to_ask_again_if_one_resident_is_behind_and_the_others_
         via = format!("{silent}&via={via}");
     }
 
+    let began = std::time::Instant::now();
     let answer = without_a_timeout(cleo.try_join(&room, &via)).await;
 
+    assert!(began.elapsed() < Duration::from_secs(3), "it took {:?}", began.elapsed());
     assert_eq!(answer.status, 503);
 }
