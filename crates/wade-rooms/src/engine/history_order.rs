@@ -230,7 +230,6 @@ impl Engine {
             if self.history_order.unchecked.contains(&(before, parent))
                 && self.row_by_hash(parent)?.is_none()
             {
-                self.history_order.unchecked.remove(&(before, parent));
                 self.await_before(parent, before)?;
             }
         }
@@ -295,6 +294,11 @@ impl Engine {
                 || display == Display::Live && self.is_boundary_event(&child))
         {
             let (depth, time) = (child.depth(), child.origin_server_ts());
+            let is_noted =
+                |&AfterMissing::V1 { parent: its, row: at, .. }: &_| (its, at) == (parent, row);
+            if self.history_order.after_missing.iter().any(is_noted) {
+                return Ok(());
+            }
             let rows = &mut *self.history_order.after_missing;
             // The first rows after an outage matter most, and the latest must find room too.
             if rows.len() == MOST_AFTER_MISSING {

@@ -26,7 +26,7 @@ fn said<const N: usize>(model: &mut Model, senders: [&str; N]) -> [OwnedEventId;
 }
 
 #[test]
-fn messages_pass_missing_ones_which_come_later_unless_their_own_sender_has_passed_them() {
+fn messages_pass_missing_ones_which_then_go_only_into_history() {
     let (mut server, mut model) = in_a_conversation();
     let start = model.order.len();
     model.add(member("@bo:far", "@bo:far", "join"));
@@ -42,8 +42,8 @@ fn messages_pass_missing_ones_which_come_later_unless_their_own_sender_has_passe
     server.resync(&model);
 
     server.assert_agrees(&model);
-    assert!(server.shown(Display::Live).ends_with(&[first, second, third, late]));
-    assert!(server.shown(Display::Quiet).contains(&overtaken));
+    assert!(server.shown(Display::Live).ends_with(&[first, second, third]));
+    assert!(server.shown(Display::Late).ends_with(&[overtaken, late]));
 }
 
 #[test]

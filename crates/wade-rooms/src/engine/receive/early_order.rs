@@ -4,7 +4,7 @@
 //! after its ancestors that we hold, and after its sender's earlier messages. One that passes a missing
 //! event may descend from anybody's earlier messages by way of that, so it is shown after those too.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use ruma::{EventId, MilliSecondsSinceUnixEpoch, OwnedEventId};
 use wade_graph::{EventHash, Pdu};
@@ -47,18 +47,23 @@ impl Engine {
         unshown.insert(key(event), event.origin_server_ts());
     }
 
-    /// Shows the `due` messages early, with all others that seem older than one of them, by depth.
+    /// Shows the `due` messages early. Before each come all that are shallower and no later, by depth.
     pub(super) fn show_across_gaps(&mut self, due: &[OwnedEventId]) -> Result<()> {
-        let due = Vec::from_iter(due.iter().filter_map(|id| Some(&*self.pending.get(id)?.event)));
-        let deepest = due.iter().map(|it| it.depth()).max();
-        let Some(latest) = due.iter().map(|it| it.origin_server_ts()).max() else { return Ok(()) };
-        let older = self.early.unshown.0.iter().filter(|&(&(_, is_message, depth, _), &time)| {
-            is_message && Some(depth) < deepest && time <= latest
-        });
-        let mut all =
-            BTreeSet::from_iter(older.map(|(&(.., depth, hash), &time)| (depth, time, hash)));
-        all.extend(due.iter().map(|it| (it.depth(), it.origin_server_ts(), it.hash())));
-        all.into_iter().try_for_each(|(.., hash)| self.show_early_in_order(&hash.event_id()))
+        let due =
+            Vec::from_iter(due.iter().filter_map(|id| Some(self.pending.get(id)?.event.clone())));
+        let Some(deepest) = due.iter().map(|it| it.depth()).max() else { return Ok(()) };
+        let mut others = BTreeMap::new();
+        for (&(_, is_message, depth, hash), &time) in &self.early.unshown.0 {
+            others.extend((is_message && depth < deepest).then_some(((depth, hash), time)));
+        }
+        for message in due {
+            let shallower = ..(message.depth(), EventHash([0; 32]));
+            let older = others.extract_if(shallower, |_, time| *time <= message.origin_server_ts());
+            for hash in older.map(|((_, hash), _)| hash).chain([message.hash()]) {
+                self.show_early_in_order(&hash.event_id())?;
+            }
+        }
+        Ok(())
     }
 
     /// Shows `message` early if it may be, and first all that must come before it. They all count as

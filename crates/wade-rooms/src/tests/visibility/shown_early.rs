@@ -228,7 +228,10 @@ fn in_a_closed_room_a_message_passes_a_parent_that_lacks_only_an_auth_event_unle
         assert!(!is_given(&server, "rogue", &said));
         let since = server.engine.status().position;
         server.resync(&model);
-        assert_eq!(server.view().noticed_from(since).unwrap(), None);
+        // Only the message that was passed is late. A notice for the other would have an earlier row.
+        let view = server.view();
+        let passed = view.meta(view.find(&stuck).unwrap().unwrap().index).unwrap().log_index;
+        assert_eq!(view.noticed_from(since).unwrap(), passed.filter(|_| !is_banned));
     }
 }
 
