@@ -89,6 +89,8 @@ async fn a_gap_has_all_that_was_said_during_a_ban_that_full_state_has_overturned
     ada.post(&format!("/rooms/{room}/kick"), json!({ "user_id": mallory })).await.ok();
     ada.say(&room, "She has gone").await;
     bob.join(&room, hub.name()).await;
+    // His server stays in the room, and goes on showing messages to its other user.
+    newcomer.user("dan").await.join(&room, hub.name()).await;
     let mut client = Filler::new(&bob, &room).await;
     let (hello, pen) = (bob.say(&room, "Hello").await, pen.at_depth(2000).citing(&ada, &bob.id));
     let ban = json!({ "membership": "ban" });
