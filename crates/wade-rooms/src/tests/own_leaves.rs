@@ -126,8 +126,17 @@ struct Return {
 
 impl Return {
     fn after(exits: impl IntoIterator<Item = Draft>, follows_the_exit: bool) -> Self {
+        Self::in_a_room_with([], exits, follows_the_exit)
+    }
+
+    fn in_a_room_with(
+        settings: impl IntoIterator<Item = Draft>,
+        exits: impl IntoIterator<Item = Draft>,
+        follows_the_exit: bool,
+    ) -> Self {
         let (mut server, mut model, _) = under_full_state();
         let start = model.order.len();
+        settings.into_iter().for_each(|it| drop(model.add(it)));
         let fork = [model.add(model.levels(FOUNDER, json!({BOB: 50})))];
         let first = [model.add(member(BOB, BOB, "join"))];
         exits.into_iter().for_each(|it| drop(model.add(it)));
@@ -155,6 +164,16 @@ impl Return {
 #[test]
 fn a_message_that_follows_the_leave_which_hid_it_is_shown_once_its_sender_is_back() {
     assert!(Return::after([leave()], true).shows_it_after([member(BOB, BOB, "join")]));
+}
+
+#[test]
+fn it_is_shown_however_often_its_sender_has_knocked_and_left_before() {
+    for knocks in [1, 40] {
+        let knocks = (0..knocks).flat_map(|_| [member(BOB, BOB, "knock"), leave()]);
+        let (exits, invite) = ([leave()].into_iter().chain(knocks), member(FOUNDER, BOB, "invite"));
+        let hidden = Return::in_a_room_with([rule("knock"), invite.clone()], exits, true);
+        assert!(hidden.shows_it_after([invite, member(BOB, BOB, "join")]));
+    }
 }
 
 #[test]

@@ -25,7 +25,7 @@ use crate::{
     engine::{Engine, display::Finding},
 };
 
-/// How many of a user's knocks and leaves, or of the joins of one stay, are tested.
+/// How many of the joins of one stay are tested.
 const REACH: usize = 32;
 
 impl Engine {
@@ -146,20 +146,22 @@ impl Engine {
     /// Whether `user` was out by a removal in `state`. Their own knock or leave cites what they like, so
     /// we go by what was in force when it came.
     fn had_been_removed(&mut self, user: Slot, mut state: State) -> Result<bool> {
-        for _ in 0..REACH {
-            let Some(member) = state.event(&self.buffer, user)? else { return Ok(false) };
+        // A correction of the state can lead the line in a circle.
+        let mut passed = HashSet::new();
+        while let Some(member) =
+            state.event(&self.buffer, user)?.filter(|it| passed.insert(it.index))
+        {
             if is_removal(&member) {
                 return Ok(true);
             }
             let is_out = matches!(member.membership(), Some(Membership::Knock | Membership::Leave));
             let earlier = self.row_of(member.index)?.and_then(|row| row.state.full());
-            match earlier.map(|it| it.state()).filter(|&it| is_out && it != state) {
+            match earlier.map(|it| it.state()).filter(|_| is_out) {
                 Some(earlier) => state = earlier,
                 None => return Ok(false),
             }
         }
-        // Nobody honest knocks so often.
-        Ok(true)
+        Ok(false)
     }
 
     /// Whether `state` has the own leave of `user`, and no removal lies behind that.
