@@ -135,12 +135,15 @@ impl Engine {
         };
         let leave = Raw::<()>::from_json(pdu);
         let sender: Option<OwnedUserId> = leave.get_field("sender").ok().flatten();
-        let cited: Vec<OwnedEventId> =
-            leave.get_field("auth_events").ok().flatten().unwrap_or_default();
+        let [cited, parents]: [Vec<OwnedEventId>; 2] = ["auth_events", "prev_events"]
+            .map(|field| leave.get_field(field).ok().flatten().unwrap_or_default());
         Ok(if event.membership() == Some(Membership::Leave) {
             event.sender() == user && declined_at > event.origin_server_ts()
         } else {
-            sender.as_deref() == Some(user) && cited.iter().any(|id| id == event.id())
+            // One without parents is only our own record that the invite had failed or lost.
+            sender.as_deref() == Some(user)
+                && !parents.is_empty()
+                && cited.iter().any(|id| id == event.id())
         })
     }
 
@@ -167,28 +170,23 @@ impl Engine {
         }
     }
 
-    /// Whether we are out of the room, and the target of `event` has been shown an exit that this cannot follow,
-    /// and after that an invite or a knock which still stands.
-    fn precedes_a_return_from_outside(&mut self, event: &Event) -> Result<bool> {
+    /// Whether we are out of the room, and the target of `event` stands outside it with an invite or a knock
+    /// that seems to follow this. If this has crossed that and won, we learn so by asking the room's servers.
+    fn precedes_a_return_from_outside(&self, event: &Event) -> Result<bool> {
         let Some(user) = event.target().filter(|_| self.announced.local_members == 0) else {
             return Ok(false);
         };
         let Some(MembershipRecord {
             membership: Membership::Invite | Membership::Knock,
+            event_id: Some(standing),
             outside: Some(outside),
-            outside_exit: Some((exit, _)),
             ..
         }) = self.cache().store.membership(user, event.room_id())?
         else {
             return Ok(false);
         };
         let depth = Raw::<()>::from_json(outside.pdu).get_field("depth").ok().flatten();
-        match self.buffer.find(&exit)? {
-            _ if Some(event.depth()) >= depth => Ok(false),
-            Some(exit) => self.is_or_replaces(self.buffer.event(exit)?, event.index),
-            // That exit may never enter the graph, and a ban that crosses the invite wins.
-            None => Ok(event.membership() != Some(Membership::Ban)),
-        }
+        Ok(Some(event.depth()) < depth && !event.auth_events().contains(&standing))
     }
 
     fn record_membership(&mut self, change: Change, state: RoomState) -> Result<()> {

@@ -1,7 +1,8 @@
 //! An invite or a rejection that the graph brings late does not replace a later membership.
 
 use ruma::OwnedEventId;
-use wade_graph::Membership;
+use serde_json::json;
+use wade_graph::{Membership, Pdu};
 use wade_store::{
     Batch,
     rooms::{MembershipRecord, Outside},
@@ -10,7 +11,7 @@ use wade_store::{
 use super::{ADA, BOB, leaves, under_full_state};
 use crate::tests::{
     latecomers::MALLORY,
-    model::{FOUNDER, Model, member},
+    model::{FOUNDER, Model, member, reissued},
     server::Server,
 };
 
@@ -62,6 +63,38 @@ fn an_earlier_invite_does_not_replace_the_kick_that_withdrew_a_later_one() {
     assert!(stands);
 }
 
+#[test]
+fn no_earlier_ban_that_the_graph_brings_late_replaces_an_invite() {
+    for has_seen_the_last_ban in [true, false] {
+        let (mut server, mut model, _) = under_full_state();
+        leaves(&mut server, &mut model, ADA);
+        let line = ["ban", "leave", "invite", "ban", "leave", "invite"];
+        let line = line.map(|it| model.add(member(FOUNDER, BOB, it)));
+        if has_seen_the_last_ban {
+            comes_from_outside(&server, &model, &line[3], Membership::Ban);
+        }
+        comes_from_outside(&server, &model, &line[5], Membership::Invite);
+
+        for event in &line {
+            server.push(&model, event);
+            assert_eq!(bobs_record(&server).event_id.as_ref(), Some(&line[5]));
+        }
+    }
+}
+
+#[test]
+fn an_invite_that_we_took_for_lost_is_shown_again_once_it_enters_our_state() {
+    let (mut server, mut model, _) = under_full_state();
+    let invite = model.add(member(FOUNDER, BOB, "invite"));
+    let leave = model.sign_after(member(BOB, BOB, "leave"), &model.heads(), &[]);
+    let leave = reissued(model.oracle.version, &leave, "prev_events", json!([]));
+    is_recorded(&server, &leave, Membership::Leave);
+
+    server.push(&model, &invite);
+
+    assert_eq!(bobs_record(&server).event_id, Some(invite));
+}
+
 /// From outside we could only take the inviter's word that they may kick.
 #[test]
 fn a_late_invite_replaces_its_withdrawal_if_we_are_in_the_room() {
@@ -103,7 +136,10 @@ fn leaves_from_outside(server: &Server, model: &Model, id: &OwnedEventId) {
 }
 
 fn comes_from_outside(server: &Server, model: &Model, id: &OwnedEventId, membership: Membership) {
-    let event = &model[id].event;
+    is_recorded(server, &model[id].event, membership);
+}
+
+fn is_recorded(server: &Server, event: &Pdu, membership: Membership) {
     let (user, mut batch) = (event.target().unwrap(), Batch::default());
     let outside = Outside {
         pdu: event.json().to_owned(),
@@ -111,7 +147,7 @@ fn comes_from_outside(server: &Server, model: &Model, id: &OwnedEventId, members
         declined_at: (event.sender() == user).then(|| event.origin_server_ts()),
         via: Vec::new(),
     };
-    batch.set_outside_membership(user, event.room_id(), membership, id, outside);
+    batch.set_outside_membership(user, event.room_id(), membership, event.id(), outside);
     server.engine.cache().store.commit_blocking(batch).unwrap();
 }
 
