@@ -297,6 +297,7 @@ impl Copier {
         let engine = &mut self.engine;
         let (room, state) = (engine.cache().clone(), engine.current.state());
         engine.log.end_import();
+        engine.import_holes.skip_scan();
         engine.history_order.skip_import();
         engine.reauth.cancel();
         engine.checkpoint_if_due(engine.log.floor(), None);

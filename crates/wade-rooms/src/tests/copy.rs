@@ -2,12 +2,13 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use ruma::{OwnedEventId, server_name};
+use ruma::{OwnedEventId, api::Direction, server_name};
 use wade_graph::{Edits, RoomVersion, State, Unverified};
-use wade_store::{Limits, Store, StreamPosition, rooms::Verdict};
+use wade_store::{Batch, Limits, Store, StreamPosition, rooms::Verdict};
 
 use super::{
     cases::for_seeds,
+    history_order::{everything, read},
     import::open,
     model::{FOUNDER, Model, identity, member, message, topic},
     random,
@@ -194,7 +195,6 @@ fn a_hole_that_the_other_server_had_begun_to_fill_is_backfilled() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a hole that an earlier import left is not sought")]
 fn a_hole_for_which_an_earlier_import_opened_no_gap_is_sought() {
     let folder = tempfile::tempdir().unwrap();
     let (store, (model, first)) = (reserved_store(&folder), room_with_messages(200));
@@ -202,11 +202,19 @@ fn a_hole_for_which_an_earlier_import_opened_no_gap_is_sought() {
     let reception = |number| live(number).filter(|_| !hole.contains(&number));
     finish(copy_overlooking(Some(hole.end - 1), &store, &model, reception), &model);
 
+    let mut batch = Batch::default();
+    batch.remove_room_field(store.rooms().unwrap()[0].number, "scanned for holes until");
+    store.commit_blocking(batch).unwrap();
+
     let mut server = open(&store, &model);
+    let timeline = server.shown(Display::Live);
     server.run();
-    let is_sought =
-        server.view().gap(1).unwrap().is_some() || !server.engine.status().missing.is_empty();
-    assert!(is_sought, "known issue: a hole that an earlier import left is not sought");
+    server.restart();
+    server.fetch_all(&model);
+
+    assert_eq!(read(&server, everything(&server), Direction::Forward), model.order);
+    assert_eq!(server.shown(Display::Live), timeline);
+    server.assert_agrees(&model);
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod disproved;
 pub(super) mod excerpts;
 mod hidden_before;
 pub(super) mod history;
+pub(super) mod import_holes;
 pub(super) mod lineage;
 mod overflow;
 mod page;

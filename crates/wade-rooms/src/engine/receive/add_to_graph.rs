@@ -232,7 +232,7 @@ impl Engine {
         })
     }
 
-    fn supersede_predecessors(&mut self, event: &Event) -> Result<Predecessors> {
+    pub(crate) fn supersede_predecessors(&mut self, event: &Event) -> Result<Predecessors> {
         let mode = self.mode();
         let predecessors =
             Predecessors::of(&mut self.buffer, &self.heads, mode, event, LogIndex::MAX)?;
