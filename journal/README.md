@@ -41,12 +41,14 @@ is the machine's load average.
 - [Ancestry is walked, and the walk may say "unknown"](walking-ancestry.md)
 - [What was hidden or redacted stays so](what-was-hidden-stays-so.md)
 - [Events decide who is in the room](who-is-in-the-room.md)
+- [Every invite and knock that our state lacks is asked about](asking-about-invites.md)
 - [A costly resolution runs in the background](resolving-in-the-background.md)
 - [A deep fork is read once, and whoever causes a resolution pays for it](merging-deep-forks.md)
 - [Messages do not wait long for a state](showing-messages-early.md)
 - [A message that crosses its sender's mute stays hidden](messages-that-cross-a-mute.md)
 - [Nobody waits for a third server](never-kept-waiting.md)
 - [`/messages` has no event before its ancestors](the-order-of-history.md)
+- [A timeline has no message after one that is known to follow it](the-order-of-a-timeline.md)
 - [A newcomer's first screen of history](the-first-screen.md)
 - [Backfilled events are authorized by their own states where those are cheap, and otherwise by the state at our join](authorizing-history.md)
 - [An old event is fetched by its ID, and gets no row](old-events-by-id.md)

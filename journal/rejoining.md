@@ -32,6 +32,11 @@ informed, and the template is not stale. `messages_that_crossed_a_kick_are_follo
 Under partial state "changes no state" can only mean the same join rule and levels on both sides. That can still be wrong if a moderator was removed in between. To wait for full state would be exact, but an unknown ancestry is not to delay a send (ruling 19).
 What went is the second join (`send/returning.rs`), and the wait for full state.
 
+Two cases still left a user's last event out. In a closed room a leave was never cited under partial state, so a user who came back by a second invite had their new messages before their old ones.
+An invite that is dated after the leave lets them in again in any resolution under the same levels, so that leave is now cited.
+And a message that had crossed a kick was left out if the levels or the join rule had changed during our absence, since the walk could not tell. The join now fetches that absence until the walk can, for up to 2.5 s from its request.
+Holding the send instead would have been the same wait, in a second place. Only a longer absence is left.
+
 ### Seals
 
 To derive states through a seal had been [tried and undone](bugs/a-seal-kept-a-correction-from-its-own-stay.md), because a made-up resident's correction then spread. So first the question was narrowed: about a sealed participation's states we ask only

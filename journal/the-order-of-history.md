@@ -142,6 +142,7 @@ An event that is shallower than our join, and dated after it, is nearly always n
 
 A backlog that stands still looks like a parent that does not exist, and one with no witness's event like ancestors that a member makes up. Either a member can stop all scrolling for good, or some backlog is passed. We pass the first after 20 s, and the second after eight minutes.
 The two can be told apart once a witness's event waits behind the gap: that witness has the backlog or a state, and will give us one of them. Such a gap stays open until the room itself goes on (W105), unless nothing at all comes for eight minutes, or dead peers would lock us out of our own history.
+A page that passes such a gap says `org.riverbendcommons.incomplete`, which is true of either kind.
 To treat every gap so would delete both timers, but a member could then hold each new scroll for over two minutes, with one invented parent a minute.
 
 ## Whether it still stands

@@ -8,6 +8,6 @@
 
 **The fix.** While we are out, an invite or a knock from outside is not replaced by the exit that the user was shown before it, or by what led to that exit.
 
-**What is left,** from reading: an earlier ban that is fetched before the last one looks like a ban that has crossed the invite, and is shown.
+An earlier ban that was fetched before the last one looked like a ban that had crossed the invite, and was still shown. Now [nothing shallower than the invite is](../asking-about-invites.md#old-bans).
 
 **The test.** `a_rejoin_shows_a_running_sync_no_old_ban`.

@@ -8,6 +8,8 @@
 
 **The fix.** The token of `/threads` is read.
 
-**What is left.** The scroll, whose story is expected to fail. It would have to begin at the furthest row that it has yet to give, and its later tokens to carry Synapse's depth.
+A scroll begins at the furthest row that it has yet to give. Its later tokens carry Synapse's depth and place, and leave out the imported rows that Synapse gave.
+
+**What is left.** A branch is taken to have ended after 20,000 rows of others, since a token must not have us read a whole room.
 
 **Tests.** `a_scroll_through_a_fork_goes_on_after_an_import`, `a_list_of_threads_goes_on_after_an_import`.
