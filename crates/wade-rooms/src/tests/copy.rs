@@ -212,7 +212,11 @@ fn a_hole_for_which_an_earlier_import_opened_no_gap_is_sought() {
     server.restart();
     server.fetch_all(&model);
 
-    assert_eq!(read(&server, everything(&server), Direction::Forward), model.order);
+    let history = read(&server, everything(&server), Direction::Forward);
+    assert_eq!(
+        Vec::from_iter(history.iter().map(|id| model.number(id))),
+        Vec::from_iter(0..model.order.len())
+    );
     assert_eq!(server.shown(Display::Live), timeline);
     server.assert_agrees(&model);
 }

@@ -126,21 +126,24 @@ struct Return {
 
 impl Return {
     fn after(exits: impl IntoIterator<Item = Draft>, follows_the_exit: bool) -> Self {
-        Self::in_a_room_with([], exits, follows_the_exit)
+        Self::in_a_room_that_is("public", exits, follows_the_exit)
     }
 
-    fn in_a_room_with(
-        settings: impl IntoIterator<Item = Draft>,
+    fn in_a_room_that_is(
+        join_rule: &str,
         exits: impl IntoIterator<Item = Draft>,
         follows_the_exit: bool,
     ) -> Self {
         let (mut server, mut model, _) = under_full_state();
         let start = model.order.len();
-        settings.into_iter().for_each(|it| drop(model.add(it)));
+        let invite = (join_rule != "public").then(|| member(FOUNDER, BOB, "invite"));
+        invite.is_some().then(|| model.add(rule(join_rule)));
         let fork = [model.add(model.levels(FOUNDER, json!({BOB: 50})))];
+        invite.iter().for_each(|it| drop(model.add(it.clone())));
         let first = [model.add(member(BOB, BOB, "join"))];
         exits.into_iter().for_each(|it| drop(model.add(it)));
         let exit = model.heads().remove(0);
+        let fork = invite.map_or(fork.clone(), |it| [model.add_after(it, &fork, &[])]);
         let second = [model.add_after(member(BOB, BOB, "join"), &fork, &[])];
         let parents = [second[0].clone(), if follows_the_exit { exit } else { first[0].clone() }];
         let hello = model.sign_after(message(BOB, "Hello"), &parents, &[]);
@@ -171,7 +174,7 @@ fn it_is_shown_however_often_its_sender_has_knocked_and_left_before() {
     for knocks in [1, 40] {
         let knocks = (0..knocks).flat_map(|_| [member(BOB, BOB, "knock"), leave()]);
         let (exits, invite) = ([leave()].into_iter().chain(knocks), member(FOUNDER, BOB, "invite"));
-        let hidden = Return::in_a_room_with([rule("knock"), invite.clone()], exits, true);
+        let hidden = Return::in_a_room_that_is("knock", exits, true);
         assert!(hidden.shows_it_after([invite, member(BOB, BOB, "join")]));
     }
 }

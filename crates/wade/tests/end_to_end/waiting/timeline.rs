@@ -118,9 +118,12 @@ async fn messages_go_on_behind_one_whose_key_cannot_be_had_yet() {
     ada.sees(&room, &hello).await;
 
     bob.sees(&room, &ada.say(&room, "Welcome").await).await;
+    let mut syncs = bob.following(bob.token_now().await);
 
     [&hubs_gate, &fars_gate].into_iter().for_each(|gate| gate.release());
-    bob.sees(&room, &hello).await;
+    syncs.until(|sync| sync["rooms"]["join"][&room]["timeline"]["limited"] == true).await;
+    let is_in_place = async || (bob.history(&room).await == ["Hello", "Welcome"]).then_some(());
+    eventually("the message is before its answer", is_in_place).await;
     converge(&bob, &ada, &room).await;
 }
 
