@@ -128,6 +128,10 @@ impl Engine {
 
     /// `event` has been stored or proven, so whatever needs it can get further.
     fn wake_waiters_of(&mut self, event: &Pdu) -> Result<()> {
+        // First, since its children then stop waiting for it, and no longer show where it belongs.
+        if self.pending.get(event.id()).is_some() {
+            self.order_across(event);
+        }
         self.pending.stored(event.id());
         self.seek_if_bridged(event)?;
         // The join is not pending, so it would not notice that its parent came as an outlier.
