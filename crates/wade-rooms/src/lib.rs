@@ -112,7 +112,7 @@ pub use self::{
     view::{
         Access, CommonDescendant, Cut, Disclosed, DisputedPast, Excerpt, GapReach, HeadStatus,
         HistoryPage, Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp, Missed, Order,
-        Outgoing, Scroll, Shown, StateAccess, StateBehindGap, StateIds, View, WalkBack,
-        precheck::Precheck,
+        Outgoing, Scroll, Shown, StateAccess, StateBehindGap, StateIds, SynapseScroll, View,
+        WalkBack, precheck::Precheck,
     },
 };

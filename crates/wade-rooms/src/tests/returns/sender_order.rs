@@ -9,7 +9,7 @@ use super::{
 use crate::{
     Display,
     tests::{
-        latecomers::{ada_joins, chatter, follow, room},
+        latecomers::{MALLORY, ada_joins, chatter, follow, room},
         model::{FOUNDER, draft, member, message},
     },
 };
@@ -293,8 +293,29 @@ fn after_a_restore_a_message_follows_its_senders_last_though_that_is_shallower_t
     assert!(follows_her_lost_message_beside(10));
 }
 
+/// The founder has not heard of Ada's first stay when he invites her.
 #[test]
-#[should_panic(expected = "known issue: a message does not descend from its sender's last")]
+fn a_message_follows_its_senders_last_after_a_return_to_a_closed_room_by_a_second_invite() {
+    let mut model = room();
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    let heard = model.heads();
+    model.add(member(MALLORY, ADA, "invite"));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let first = says(&mut server, &mut model, ADA);
+    leaves(&mut server, &mut model, ADA);
+    let invite = model.add_after(member(FOUNDER, ADA, "invite"), &heard, &[]);
+    let join = returns_after_a_handover((&mut server, &mut model), ADA, &[invite]).unwrap();
+
+    let second = says(&mut server, &mut model, ADA);
+
+    assert!(descends(&model, &second, &first) && descends(&model, &second, &join));
+    assert!(model[&second].accepted);
+    server.resync(&model);
+    server.assert_agrees(&model);
+}
+
+#[test]
 fn a_message_follows_its_senders_last_though_that_lies_behind_another_join_rule() {
     let (mut server, mut model, heard) = under_full_state();
     let start = model.order.len();
@@ -306,11 +327,15 @@ fn a_message_follows_its_senders_last_though_that_lies_behind_another_join_rule(
         heard = [model.add_after(message(FOUNDER, "Meanwhile"), &heard, &[])];
     }
     returns(&mut server, &mut model, &heard);
+    let ada = ADA.try_into().unwrap();
+    assert!(server.engine.lacks_way_to_last_event(ada).unwrap());
+    // The join does this before it returns.
+    server.store_outliers(&model, model.order.clone());
+    assert!(!server.engine.lacks_way_to_last_event(ada).unwrap());
 
     let second = says(&mut server, &mut model, ADA);
 
-    let follows = descends(&model, &second, &first);
-    assert!(follows, "known issue: a message does not descend from its sender's last");
+    assert!(descends(&model, &second, &first));
 }
 
 #[test]
