@@ -47,6 +47,7 @@ mod owed_receipts;
 mod parallel;
 pub mod parked;
 pub mod postgres;
+mod precautions;
 mod profile_fields;
 mod published_rooms;
 pub mod pushers;
@@ -78,8 +79,9 @@ pub use self::{
     database::{Database, Succession, Transaction},
     delivery::Cursors,
     error::{Error, Result},
-    lost_entries::{LostExit, LostJoin, LostRemovals},
+    lost_entries::{BridgedEvent, LostExit, LostJoin, LostRedaction, LostRemovals},
     numbers::StreamPosition,
+    precautions::Precaution,
     runs::{Loss, Moment},
     sqlite::{Sqlite, SqliteFile, read_slowly_on_this_thread},
     store::Store,

@@ -1,6 +1,10 @@
 //! Paging through a room's history, and fetching what is not here when a user scrolls back to it.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{
+    ops::{Not, Range},
+    sync::Arc,
+    time::Duration,
+};
 
 use ruma::api::{
     Direction,
@@ -9,11 +13,12 @@ use ruma::api::{
 use serde::Serialize;
 use tokio::time::{self, Instant};
 use wade_federation::{Backfill, Remote};
-use wade_graph::Pdu;
+use wade_graph::{Membership, Pdu};
 use wade_http::{Incoming, Json, JsonStream, Result};
 use wade_index::Indexer;
 use wade_rooms::{
-    Cut, HistoryIndex, HistoryPage, LogEntry, LogIndex, Order, Room, Rooms, Scroll, View,
+    Cut, HistoryIndex, HistoryPage, LogEntry, LogIndex, Order, Room, Rooms, Scroll, SynapseScroll,
+    View,
 };
 use wade_store::{Moment, Store};
 
@@ -81,6 +86,9 @@ struct Messages {
     chunk: Vec<ClientEvent>,
     #[serde(skip_serializing_if = "Option::is_none")]
     state: Option<Listing>,
+    /// The page passes a place where events are missing, which may yet come.
+    #[serde(rename = "org.riverbendcommons.incomplete", skip_serializing_if = "Not::not")]
+    is_incomplete: bool,
 }
 
 impl Messages {
@@ -96,7 +104,7 @@ impl Messages {
         let chunk =
             viewer.present_bundled(entries.into_iter().map(|it| it.event), Context::Alone)?;
         let state = members.map(|members| Listing::new(viewer, members, Context::Alone));
-        Ok(Self { start, end, chunk, state })
+        Ok(Self { start, end, chunk, state, is_incomplete: false })
     }
 }
 
@@ -135,13 +143,21 @@ pub(crate) async fn messages(
     let (pager, first) = (Arc::new(pager), near_end(&range, direction));
 
     let (page, order) = match direction {
-        Direction::Forward => pager.page_forward(&remote, range).await?,
-        Direction::Backward => pager.page_back_to_open_gap(&remote, range).await?,
+        Direction::Forward => pager.page_forward(&remote, range.clone()).await?,
+        Direction::Backward => pager.page_back_to_open_gap(&remote, range.clone()).await?,
     };
+    let passed = match (direction, &page.rest) {
+        (_, None) => range,
+        (Direction::Forward, Some(rest)) => range.start..rest.start,
+        (Direction::Backward, Some(rest)) => rest.end..range.end,
+    };
+    let rows = pager.rows.clone();
+    let is_incomplete = room.read(move |view| view.passes_a_gap(&passed, &rows, direction)).await?;
     indexer.catch_up(&room).await;
     let render = move |store: &Store| {
         let now = store.latest_moment()?;
-        pager.render(Token::Place(first.anchor, now), page, order, now)
+        let messages = pager.render(Token::Place(first.anchor, now), page, order, now);
+        messages.map(|messages| Messages { is_incomplete, ..messages })
     };
     Ok(stream(store.read(render).await?))
 }
@@ -197,6 +213,7 @@ struct Pager {
     synced_from: LogIndex,
     /// As in [`Order`].
     newest: LogIndex,
+    synapse: Option<SynapseScroll>,
     /// Where the page before ended.
     resumes: Option<Bookmark>,
 }
@@ -213,6 +230,17 @@ impl Pager {
         to: Option<Token>,
     ) -> Result<(Self, Range<HistoryIndex>)> {
         let reach = viewer.reach()?.ok_or_else(not_in_room)?.log_end;
+        let synapse = match (from, request.from.as_deref().and_then(Token::synapses_depth)) {
+            (Some(token @ Token::Stream(..)), Some(depth)) => Some(SynapseScroll {
+                direction: request.dir,
+                depth,
+                row: token.place(&viewer.view)?,
+            }),
+            _ => None,
+        };
+        let resumed = synapse.map(|it| viewer.view.resume_from_synapse(it)).transpose()?;
+        let now = viewer.view.store().latest_moment()?;
+        let from = resumed.map(|row| Token::Place(row, now)).or(from);
         let (start, end) = match request.dir {
             Direction::Forward => (from, to),
             Direction::Backward => (to, from),
@@ -222,7 +250,7 @@ impl Pager {
             None => (everything, LogIndex::MIN, LogIndex::MIN),
             Some(Token::Page(it, _)) => (it.at, it.first_row, it.synced_until),
             Some(token @ Token::Stream(since, _)) => {
-                let place = token.place(&viewer.view)?;
+                let place = followed_until(&viewer, token)?;
                 let noticed_from = viewer.view.noticed_from(since.position)?;
                 // The last sync of a user who has left does not wait for the notice.
                 let untold_from = viewer.view.status().untold_from.filter(|_| !viewer.is_joined());
@@ -243,17 +271,28 @@ impl Pager {
         let rows = first_row..if viewer.is_joined() { LogIndex::MAX } else { reach };
         let end = end.min(HistoryIndex::before(reach));
         let newest = row_before(end);
-        let pager =
-            Self { room, viewer, request, rows, synced_until, synced_from, newest, resumes };
+        let pager = Self {
+            room,
+            viewer,
+            request,
+            rows,
+            synced_until,
+            synced_from,
+            newest,
+            synapse,
+            resumes,
+        };
         Ok((pager, start..end))
     }
 
     /// The latest order that this page can have.
     async fn order(&self) -> Result<Order> {
-        let (resumes, direction, newest) = (self.resumes, self.request.dir, self.newest);
+        let (&Self { resumes, newest, synapse, .. }, direction) = (self, self.request.dir);
         let read = self.room.read(move |view| match resumes {
             Some(Bookmark { at, order, .. }) => view.order_from(at, direction, order),
-            None => Ok(Order { newest, ..Order::new(view.store().latest_moment()?.position) }),
+            None => {
+                Ok(Order { newest, synapse, ..Order::new(view.store().latest_moment()?.position) })
+            }
         });
         Ok(read.await?)
     }
@@ -443,6 +482,15 @@ impl Pager {
             Direction::Backward => Bookmark { synced_from, ..Bookmark::new(at, order) },
         }
     }
+}
+
+/// How far the syncs up to `token` have shown the room. They ended at a removal that seemed to stand then.
+fn followed_until(viewer: &Viewer, token: Token) -> Result<LogIndex> {
+    let (view, user) = (&viewer.view, &viewer.session.user_id);
+    let Some(mark) = token.mark(view)? else { return Ok(LogIndex::MIN) };
+    let was_out = mark.state.known_membership(view, user)? != Some(Membership::Join);
+    let departure = if was_out { view.overturned_departure(user)? } else { None };
+    Ok(departure.into_iter().fold(mark.log_end, Ord::min))
 }
 
 /// Where the history before `participation` begins.

@@ -4,6 +4,7 @@ use serde_json::{Value, json};
 
 use super::{Scene, acting_as};
 use crate::{
+    disks::{copy_disk, put_data_back},
     harness::{Puppet, escape, eventually},
     joining::{Pen, pdu, push},
 };
@@ -170,4 +171,68 @@ async fn an_outage_that_ends_just_as_a_later_event_is_tried_ends_in_order() {
         scene.bridge.messages() == ["First", "Second"],
         "known issue: an event overtakes another at the end of an outage"
     );
+}
+
+#[tokio::test]
+async fn a_start_without_its_file_costs_it_only_what_was_said_in_that_run() {
+    let mut scene = Scene::new("").await;
+    let (room, _) = scene.bridged_room().await;
+    scene.bridge.receives_event(&scene.ada.say(&room, "Before").await).await;
+    scene.bridge.set_unrouted(true);
+    scene.ada.say(&room, "In a transaction").await;
+    scene.bridge.fails_once_more().await;
+    scene.ada.say(&room, "Behind it").await;
+
+    for between in ["Between", "Between again"] {
+        scene.server.unset("appservices.registrations").crash_and_restart().await;
+        scene.server.crash_and_restart().await;
+        scene.ada.say(&room, "While it is not registered").await;
+        let file = scene.bridge.register(&scene.world, "");
+        scene.server.set("appservices.registrations", [file]).crash_and_restart().await;
+        scene.ada.say(&room, between).await;
+    }
+    scene.bridge.set_unrouted(false);
+    ping(&scene).await;
+
+    scene.bridge.receives_event(&scene.ada.say(&room, "After").await).await;
+    let owed = ["Before", "In a transaction", "Behind it", "Between", "Between again", "After"];
+    assert_eq!(scene.bridge.messages(), owed);
+}
+
+#[tokio::test]
+async fn a_new_event_does_not_overtake_an_outage_that_began_with_bad_events() {
+    let scene = Scene::new("").await;
+    let (room, _) = scene.bridged_room().await;
+    scene.bridge.set_throwing(Some("m.room.message"));
+    for text in ["zq-odd 1", "zq-odd 2", "First"] {
+        scene.ada.say(&room, text).await;
+    }
+    has_refused(&scene, 3).await;
+    scene.bridge.set_throwing(Some("zq-odd"));
+
+    scene.ada.say(&room, "Second").await;
+
+    let has_both = async || Some(scene.bridge.messages()).filter(|it| it.len() == 2);
+    assert_eq!(eventually("it has both", has_both).await, ["First", "Second"]);
+}
+
+#[tokio::test]
+async fn after_a_restore_it_gets_only_the_events_that_it_has_not_had() {
+    let mut scene = Scene::new("").await;
+    let ((room, _), peer) = (scene.bridged_room().await, scene.world.wade().await);
+    let bob = peer.user("bob").await;
+    bob.join(&room, scene.server.name()).await;
+    scene.bridge.receives_event(&bob.say(&room, "Before").await).await;
+    let copy = copy_disk(&scene.world, &mut scene.server).await;
+    scene.bridge.receives_event(&bob.say(&room, "Had").await).await;
+    // It is sent only once the last transaction has been acknowledged.
+    let next = bob.send(&room, "org.example.blank", json!({})).await;
+    scene.bridge.receives_event(&next).await;
+    scene.server.kill();
+    let missed = bob.say(&room, "Missed").await;
+
+    put_data_back(&copy, &mut scene.server).await;
+
+    scene.bridge.receives_event(&missed).await;
+    assert_eq!(scene.bridge.messages(), ["Before", "Had", "Missed"]);
 }

@@ -30,8 +30,12 @@ async fn init_and_serve_make_a_server_whose_first_user_is_its_admin() {
         let key = fs::read(folder.join("data/signing.key")).unwrap();
         assert!(printed.contains(token.trim()) && printed.contains("wade serve\n"), "{printed}");
 
+        let settings = fs::read_to_string(folder.join("wade.toml")).unwrap();
+        assert!(settings.contains(r#"notaries = ["matrix.org"]"#), "{settings}");
+
         let mut serve = wade(&folder, "serve");
         serve
+            .env("WADE_FEDERATION__NOTARIES", "[]")
             .env("WADE_CLIENT__LISTEN", ports[0].address().to_string())
             .env("WADE_FEDERATION__LISTEN", ports[1].address().to_string())
             .env("WADE_ACME__DIRECTORY", format!("https://{}/nobody", ports[2].address()));
