@@ -47,6 +47,7 @@ const TIMED: &[&str] = &[
     "a_dead_server_whose_key_nobody_has_neither_fails_a_join_nor_keeps_the_room_partial",
     "a_newcomer_reads_though_its_plain_resident_has_not_told_the_room_of_it",
     "a_peer_that_never_tells_a_state_does_not_hold_up_the_first_page",
+    "a_rejoin_is_told_to_ask_again_if_one_resident_is_behind",
     "a_repeated_knock_that_crosses_a_leave_is_shown_as_the_room_has_it",
     "a_send_does_not_wait_for_a_silent_peer",
     "a_silent_peer_is_given_its_ten_seconds_only_once",
