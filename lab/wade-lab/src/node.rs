@@ -30,6 +30,7 @@ const START_UP: Duration = Duration::from_secs(300);
 const LOG_TAIL: u64 = 1024;
 /// The servers take clients only on loopback.
 const SHARED_SECRET: &str = "known to the lab";
+const TAKEN_OR_CLOSED: [&str; 2] = ["M_USER_IN_USE", "M_FORBIDDEN"];
 const CHECKED_EVERY: Duration = Duration::from_millis(200);
 
 /// What all the real servers of a run have in common.
@@ -147,8 +148,10 @@ impl Node {
     pub(crate) async fn register_users(&self) -> Result<()> {
         for localpart in &self.localparts {
             let user = match self.register(localpart).await {
-                // Only the operator can give out the name of a lost account.
-                Err(error) if format!("{error:#}").contains("was lost") => {
+                // Only the operator can give out the name of a lost account, or any name if no ledger is left.
+                Err(error)
+                    if TAKEN_OR_CLOSED.iter().any(|it| format!("{error:#}").contains(it)) =>
+                {
                     self.register_admin(localpart, SHARED_SECRET).await?
                 }
                 outcome => outcome?,
