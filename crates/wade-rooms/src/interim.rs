@@ -13,12 +13,22 @@ pub enum Interim {
     Unsteady,
     /// Some event counts that cites an old one, which may yet prove forged.
     UncheckedAuthEvent,
+    /// An event from outside the room would change it, and the servers on its side may count that.
+    Contested,
     /// A change of state is held up until an earlier state has been told or resolved.
     ChangeWaiting,
     /// Nobody serves an event that a witness lists.
     ForgoneEvent,
     /// A state event is held without its content, which is yet to be sought.
     StrippedEvent,
+    /// Some witness has yet to be heard on the state at our join.
+    AwaitedWitness,
+    /// A witness differs from us on a told state.
+    Disputed,
+    /// Some event uses power under a key that neither its owner nor a notary has given.
+    UnprovenPower,
+    /// One witness says that some power levels were redacted, and the others have yet to be asked.
+    ClaimedRedaction,
 }
 
 impl Status {
@@ -28,9 +38,14 @@ impl Status {
             (Interim::Crowded, self.is_crowded()),
             (Interim::Unsteady, !self.is_steady),
             (Interim::UncheckedAuthEvent, self.checks_auth_events),
+            (Interim::Contested, self.is_contested),
             (Interim::ChangeWaiting, self.has_changes_waiting),
             (Interim::ForgoneEvent, !self.forgone.is_empty()),
             (Interim::StrippedEvent, self.awaits_content()),
+            (Interim::AwaitedWitness, self.awaits_witnesses),
+            (Interim::Disputed, !self.disputes.is_empty()),
+            (Interim::UnprovenPower, self.unproven_power().next().is_some()),
+            (Interim::ClaimedRedaction, self.has_unweighed_claim()),
         ];
         let is_full = !self.state.is_partial();
         reasons.into_iter().filter_map(move |(reason, holds)| (is_full && holds).then_some(reason))

@@ -94,13 +94,14 @@ pub struct Status {
     pub unchecked: Unchecked,
     /// No descendant can stand for these in that comparison.
     pub suspects: Suspects,
-    pub additions: crate::additions::Additions,
+    pub disputes: crate::Disputes,
     pub guesses: crate::Guesses,
     /// The events that the state [does without](crate::Room::forgo).
     pub forgone: Arc<BTreeSet<EventHash>>,
     /// The state events that we hold without their content, and that are to be sought whole.
     pub stripped: Arc<BTreeMap<EventIndex, ContentSearch>>,
     pub(crate) has_doubtful_levels: bool,
+    pub claimed_levels: crate::ClaimedLevels,
     /// The state is full, but some witness has yet to be heard on the state at our join. That may lack
     /// a ban or a stricter history visibility, so we let no server in, and share no history.
     pub awaits_witnesses: bool,
@@ -109,6 +110,7 @@ pub struct Status {
     pub to_backfill: Vec<u32>,
     pub forgeries: Forgeries,
     pub unproven: Arc<crate::Unproven>,
+    pub(crate) power_to_prove: Arc<BTreeSet<EventIndex>>,
     pub(crate) restrictions: crate::restrictions::Restrictions,
     pub(crate) seals: crate::seal::Seals,
     /// How many events wait for others.
@@ -124,6 +126,8 @@ pub struct Status {
     pub is_steady: bool,
     /// Some event counts that cites an old one, which may yet prove forged.
     pub(crate) checks_auth_events: bool,
+    /// A tip that is set aside would change the state.
+    pub(crate) is_contested: bool,
     /// A change of state since our join is held up until an earlier state has been told or resolved.
     pub(crate) has_changes_waiting: bool,
     pub state_epoch: StateEpoch,
@@ -162,6 +166,17 @@ impl Status {
     /// Whether the servers in reach are yet to be asked for some [stripped](Self::stripped) event.
     pub fn awaits_content(&self) -> bool {
         self.stripped.values().any(|search| *search == ContentSearch::Due)
+    }
+
+    /// The events that use power, and count only on the witnesses' word (ruling 32).
+    pub fn unproven_power(&self) -> impl Iterator<Item = EventIndex> {
+        let counts = |it: &_| !self.unproven.unlisted.contains(it) && !self.forgeries.contains(it);
+        self.power_to_prove.iter().copied().filter(counts)
+    }
+
+    /// Whether the other witnesses are yet to be asked about some [claimed levels](Self::claimed_levels).
+    pub fn has_unweighed_claim(&self) -> bool {
+        self.claimed_levels.values().any(|claim| !claim.is_weighed)
     }
 
     /// Loose ends wait for the resync, which brings most of what their events cite.

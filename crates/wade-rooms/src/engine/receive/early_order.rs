@@ -1,7 +1,8 @@
 //! The order in which messages are [shown early](super::early_messages).
 //!
 //! Each message has a time of its own until which it may wait. Whichever is due first, it is shown
-//! after its ancestors that we hold, and after its sender's earlier messages.
+//! after its ancestors that we hold, and after its sender's earlier messages. One that passes a missing
+//! event may descend from anybody's earlier messages by way of that, so it is shown after those too.
 
 use std::collections::BTreeMap;
 
@@ -44,6 +45,25 @@ impl Engine {
             unshown.retain(|(.., hash), _| pending.get(&hash.event_id()).is_some());
         }
         unshown.insert(key(event), event.origin_server_ts());
+    }
+
+    /// Shows the `due` messages early. Before each come all that are shallower and no later, by depth.
+    pub(super) fn show_across_gaps(&mut self, due: &[OwnedEventId]) -> Result<()> {
+        let due =
+            Vec::from_iter(due.iter().filter_map(|id| Some(self.pending.get(id)?.event.clone())));
+        let Some(deepest) = due.iter().map(|it| it.depth()).max() else { return Ok(()) };
+        let mut others = BTreeMap::new();
+        for (&(_, is_message, depth, hash), &time) in &self.early.unshown.0 {
+            others.extend((is_message && depth < deepest).then_some(((depth, hash), time)));
+        }
+        for message in due {
+            let shallower = ..(message.depth(), EventHash([0; 32]));
+            let older = others.extract_if(shallower, |_, time| *time <= message.origin_server_ts());
+            for hash in older.map(|((_, hash), _)| hash).chain([message.hash()]) {
+                self.show_early_in_order(&hash.event_id())?;
+            }
+        }
+        Ok(())
     }
 
     /// Shows `message` early if it may be, and first all that must come before it. They all count as

@@ -100,7 +100,7 @@ impl Engine {
         let (body, is_proven) = (event.body(), event.is_proven());
         let event = self.buffer.add_event(event.into_pdu(), auth, body, demand)?;
         if !is_proven {
-            self.note_unproven(event.index);
+            self.note_unproven(&event);
         }
         if let Err(why) = by_auth_events {
             tracing::debug!(event = %event.id(), "rejected by its own auth events: {why}");
@@ -128,6 +128,10 @@ impl Engine {
 
     /// `event` has been stored or proven, so whatever needs it can get further.
     fn wake_waiters_of(&mut self, event: &Pdu) -> Result<()> {
+        // First, since its children then stop waiting for it, and no longer show where it belongs.
+        if self.pending.get(event.id()).is_some() {
+            self.order_across(event);
+        }
         self.pending.stored(event.id());
         self.seek_if_bridged(event)?;
         // The join is not pending, so it would not notice that its parent came as an outlier.

@@ -35,7 +35,7 @@ async fn a_copy_with_a_bad_signature_does_not_keep_out_the_good_one() {
 async fn a_member_cannot_speak_for_a_dead_moderator_by_vouching_for_a_key() {
     let world = World::new();
     let ((hub, gate), mut doomed, newcomer, (rogue, rogues_gate)) =
-        tokio::join!(world.gated_wade(), world.wade(), world.wade(), world.gated_wade());
+        tokio::join!(world.gated_wade(), world.wade(), world.trusting_wade(), world.gated_wade());
     let ((ada, room), bob, dan, mallory) = tokio::join!(
         public_room(&hub),
         newcomer.user("bob"),
@@ -113,7 +113,7 @@ async fn a_dead_server_whose_key_nobody_has_neither_fails_a_join_nor_keeps_the_r
 #[tokio::test]
 async fn history_has_a_dead_servers_changes_of_state_if_a_witness_has_its_key() {
     let world = World::new();
-    let (hub, mut gone, newcomer) = tokio::join!(world.wade(), world.wade(), world.wade());
+    let (hub, mut gone, newcomer) = tokio::join!(world.wade(), world.wade(), world.trusting_wade());
     let ((ada, room), dan, bob) =
         tokio::join!(public_room(&hub), gone.user("dan"), newcomer.user("bob"));
     promote(&ada, &room, &dan.id).await;
