@@ -36,6 +36,11 @@ If the result would change an entry that is older than where it began, it begins
 - **Bans meanwhile.** A ban that a witness shows and that does not pass is not taken. But we do not let that user in while the dispute lasts, as we did not before.
   Refusing all joins was the simpler rule, and would have let one witness close a room that has no other known resident.
 
+## What failed
+
+The random test of a lying resident or witness failed on 4 of 1,500 seeds at first. The witness had listed an event that we rejected because of a lie about another state, so the two lists seemed to agree.
+That is a dispute too, though it has no depth to replay from. It ends when the witness is heard again after the other state has been settled.
+
 ## The price
 
 - A lying witness can keep a large room flagged, and can have us fetch its whole history once, by disputing an old event.

@@ -32,7 +32,12 @@ It is laxer in one way: a witness can list a dead server's own membership that f
 So it restores the earlier rules whole.
 
 A server does not know that another has named it as a notary, and it signs only for keys that it has from their owners. So every server now asks its rooms' servers whose keys it lacks or holds only for the past,
-five a second, and again each hour. Before, only large rooms were surveyed, and only once.
+five a second, and again after pauses that grow to an hour. Before, only large rooms were surveyed, and only once.
+
+## What we saw
+
+In `storm-small`, all twelve newcomers warned of power events under seven dead servers' keys. With a stand-in as notary none did, and no honest state was disputed in either run.
+Those were debug builds on an overloaded machine, so they say nothing of the time.
 
 ## The price
 

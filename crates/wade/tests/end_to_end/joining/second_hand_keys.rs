@@ -137,7 +137,7 @@ async fn a_notary_or_trust_in_the_witnesses_has_a_dead_servers_last_message_show
     }
 }
 
-/// Dan's server is away while Bob joins, and never speaks afterwards.
+/// Dan's server does not give its key while Bob joins, and never speaks afterwards.
 #[tokio::test]
 async fn a_server_fetches_the_key_of_a_quiet_member_so_that_it_can_be_its_notary() {
     let world = World::new();
@@ -151,13 +151,14 @@ async fn a_server_fetches_the_key_of_a_quiet_member_so_that_it_can_be_its_notary
     dan.join(&room, hub.name()).await;
     converge(&dan, &ada, &room).await;
     ada.say(&room, "Welcome").await;
-    gate.forbid(&["/"]);
+    gate.forbid(&["/key/"]);
     bob.join(&room, hub.name()).await;
     converge(&bob, &ada, &room).await;
+    dan.sees(&room, &bob.say(&room, "Hello").await).await;
     let asked = || gate.requests().iter().filter(|it| it.contains("/key/v2/server")).count();
     let before = asked();
 
-    gate.forbid(&["/federation/"]);
+    gate.forbid(&[]);
 
     eventually("its key is fetched", async || (asked() > before).then_some(())).await;
 }
