@@ -54,10 +54,12 @@ A client that fills each `limited` sync's gap only as far as its last token miss
 |---|---|---|
 | Two newcomers stay partial while the busiest server is cut off, and are killed after the heal | 4 of 4 seeds, 23 to 85 messages | Backfill put that server's branch before the join, and owed its notice at the end of the log. |
 | Four servers are cut off singly, and two newcomers join before and after the heal | 2 of 2 seeds, 123 and 132 | the same |
-| A moderator who has left bans a newcomer under partial state, and full state overturns that | 2 of 6 variants, 1 and 352 | The gap began at the client's last token, but its timeline had ended at the ban. |
+| A moderator who has left bans a newcomer under partial state, and full state overturns that | 2 of 6 variants, 1 and 352 | The gap began at the client's last token, but its timeline had ended at the ban. A notice should have covered that, and was given too soon. |
 
 Our first eight runs showed nothing, since they counted only what was sent after the client's first sync. All that was lost had been sent before the join, and had come after it.
-Our first test of the ban passed too. Such messages are marked as withheld, and a notice for the join's parent happened to reach back past them. With a second user of ours in the room no such notice came.
+Our first test of the ban passed too, and we wrongly guessed that it took a second user of ours in the room. Such messages are marked as withheld, and the resync owes a notice as it passes them.
+In a small room that comes in the commit which overturns the ban. In a busy one it came five commits sooner, and the banned user's sync passed over it.
+So the gap no longer rests on a notice: if the user was out at their token, and their earlier join counts again, it begins at their departure.
 
 The notice now names the row that backfill has added. So its gap also repeats the history between that row and the join, 2,000 rows at most, and reads past all rows since. Clients drop what they have.
 To give only the noticed rows would take a list of them in each token.

@@ -2,7 +2,6 @@
 
 use std::collections::HashSet;
 
-use ruma::api::federation::event::get_event::v1 as get_event;
 use serde_json::json;
 
 use super::{follower::Follower, partial::Scene};
@@ -86,11 +85,14 @@ async fn a_gap_has_all_that_was_said_during_a_ban_that_full_state_has_overturned
     let avatar = pen.event("m.room.avatar", Some(""), json!({}), &levels);
     push(&far, &hub, &[pdu(&avatar)]).await.ok();
     ada.sees(&room, avatar.id().as_str()).await;
+    let other = Puppet::new(&world).await;
+    let sam = Pen::of(&other, &hub, &ada, &room).await;
+    let old = sam.at_depth(5).message("Long ago", avatar.id().as_str());
     ada.post(&format!("/rooms/{room}/kick"), json!({ "user_id": mallory })).await.ok();
     ada.say(&room, "She has gone").await;
     bob.join(&room, hub.name()).await;
-    // His server stays in the room, and goes on showing messages to its other user.
-    newcomer.user("dan").await.join(&room, hub.name()).await;
+    let dan = newcomer.user("dan").await;
+    dan.join(&room, hub.name()).await;
     let mut client = Filler::new(&bob, &room).await;
     let (hello, pen) = (bob.say(&room, "Hello").await, pen.at_depth(2000).citing(&ada, &bob.id));
     let ban = json!({ "membership": "ban" });
@@ -104,14 +106,15 @@ async fn a_gap_has_all_that_was_said_during_a_ban_that_full_state_has_overturned
     for _ in 0..5 {
         said.push(ada.say(&room, "Where is Bob?").await);
     }
-    let is_held = async || {
-        let request = get_event::Request::new(said[4].parse().unwrap());
-        let answer = Puppet::in_place_of(&world, &hub).ask(newcomer.name(), request).await;
-        (answer.status == 200).then_some(())
-    };
-    eventually("his server has them", is_held).await;
-    client.sync("timeout=0").await;
+    dan.sees(&room, &said[4]).await;
+    // The resync passes those messages and gives its notice, and then waits for the state before this one.
+    push(&other, &newcomer, &[pdu(&old)]).await.ok();
+    let mut dans_client = Follower::lazy(&dan, &room);
+    dans_client.sync().await;
     gate.release();
+    dans_client.until(|entry| entry["timeline"]["limited"] == true).await;
+    client.sync("timeout=0").await;
+    push(&other, &hub, &[pdu(&old)]).await.ok();
     eventually("the ban is overturned", async || is_in().await.then_some(())).await;
     client.sync("timeout=0").await;
 
