@@ -85,6 +85,7 @@ is the machine's load average.
 - [Why flooding, and not a tree](gossip.md)
 - [What a delivery costs, and why it had grown](what-a-delivery-costs.md)
 - [Wade servers share the work of reaching plain peers](delivery-to-plain-peers.md)
+- [What was withheld from a peer is still owed to it](what-was-withheld-is-still-owed.md)
 - [Servers compare heads, and repair](repair.md)
 - [A server that is behind must get cheaper for each event](falling-behind.md)
 - [A storm needs more delegates than six small witnesses](the-storm.md)

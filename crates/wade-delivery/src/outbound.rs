@@ -22,9 +22,9 @@ mod stretches;
 mod suspects;
 #[cfg(test)]
 mod tests;
+mod withheld;
 
 use std::{
-    collections::HashMap,
     num::NonZero,
     sync::Arc,
     thread,
@@ -39,10 +39,9 @@ use tokio::{
     time,
 };
 use wade_edus::EduQueue;
-use wade_graph::RoomState;
 use wade_net::Transport;
 use wade_resync::cross_check::digests::Digests;
-use wade_rooms::{OutboxIndex, Room, Rooms, Status};
+use wade_rooms::{OutboxIndex, Rooms, Status};
 use wade_store::{Batch, Store};
 use wade_tasks::{spawn, spawn_service};
 
@@ -53,6 +52,7 @@ use self::{
     machine::{Effect, Input, Machine},
     outbox::{DelegatedRange, News},
     sender::Sender,
+    withheld::Certainty,
 };
 pub use self::{
     delegates::{DelegateService, Job, Unfit},
@@ -114,6 +114,7 @@ impl Delivery {
             transport.clone(),
             digests,
             edus.clone(),
+            inputs.clone(),
         ));
         spawn_service(
             "missed receipts",
@@ -174,20 +175,16 @@ async fn follow(
     push_to_all_up_to: usize,
     inputs: mpsc::Sender<Input>,
 ) {
-    let mut partial_states = HashMap::new();
     loop {
         for room in rooms.awaiting_delivery().await {
             let status = room.status();
-            if status.state.is_partial() {
-                partial_states.insert(room.id().to_owned(), status.state);
-            } else if let Some(partial) = partial_states.remove(room.id()) {
-                spawn(send_what_was_withheld(room.clone(), partial, inputs.clone()));
-            }
+            let certainty = Certainty::of(&status);
             let (route, carriage) =
                 (gossip.route(&room, push_to_all_up_to), delegates.carriage(&room, &status));
             let Status { outbox_end: end, log_end, destinations, state, .. } = status;
             let may_push_to_all = destinations.servers().nth(push_to_all_up_to).is_none();
-            let news = News { end, log_end, destinations, route, carriage, may_push_to_all };
+            let news =
+                News { end, log_end, destinations, certainty, route, carriage, may_push_to_all };
             // A newcomer's first words cannot wait even for the fallback, since the join has taken
             // much of their time (journal/never-kept-waiting.md).
             let news =
@@ -197,13 +194,6 @@ async fn follow(
             }
         }
     }
-}
-
-/// The `room` has turned full. If we stop before this is done, repair makes up for it.
-async fn send_what_was_withheld(room: Room, partial: RoomState, inputs: mpsc::Sender<Input>) {
-    let peers = room.read(move |view| view.wrongly_taken_for_out(partial)).await;
-    let (id, from) = (room.id().to_owned(), room.status().outbox_floor);
-    inputs.send(Input::Withheld(id, peers.unwrap_or_default(), from)).await.ok();
 }
 
 async fn follow_edus(edus: EduQueue, inputs: mpsc::Sender<Input>) {

@@ -36,7 +36,10 @@ impl Notifier {
                 || !Arc::ptr_eq(&before.acl, &now.acl)
                 || now.destinations.changed_since(&before.destinations).next().is_some()
         });
-        if may_reach_others || before.is_some_and(|before| before.outbox_end != now.outbox_end) {
+        let may_send_more = |before: &Status| {
+            before.outbox_end != now.outbox_end || before.is_unwitnessed() != now.is_unwitnessed()
+        };
+        if may_reach_others || before.is_some_and(may_send_more) {
             self.deliveries.mark(room);
         }
         if may_reach_others {

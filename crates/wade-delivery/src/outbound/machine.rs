@@ -22,6 +22,7 @@ use super::{
     outbox::{DelegatedRange, News, Next, Outbox},
     report::PeerReports,
     suspects::Caution,
+    withheld::Omission,
 };
 use crate::transaction::MAX_PDUS;
 
@@ -38,8 +39,8 @@ const INQUIRY_BACKOFF: Duration = Duration::from_mins(10);
 
 pub(super) enum Input {
     Room(OwnedRoomId, News),
-    /// These peers may now have events that were left out for them, from here on.
-    Withheld(OwnedRoomId, Vec<OwnedServerName>, OutboxIndex),
+    /// The transaction that is under way to a peer goes without some events.
+    Withheld(OwnedRoomId, OwnedServerName, Omission),
     /// EDUs wait for these peers.
     Edus(BTreeSet<OwnedServerName>),
     /// The transaction that was in flight to a peer has ended.
@@ -121,11 +122,10 @@ impl Machine {
                 doubted.into_iter().for_each(|it| self.doubts.raise(now, (id.clone(), it), None));
                 self.review(now, &id, concerned);
             }
-            Input::Withheld(id, peers, from) => {
+            Input::Withheld(id, peer, omission) => {
                 if let Some(room) = self.rooms.get_mut(&id) {
-                    peers.iter().for_each(|peer| room.outbox.start_over(peer, from));
+                    room.outbox.was_withheld(peer, omission);
                 }
-                self.review(now, &id, peers);
             }
             Input::Report(reply) => {
                 let mut reports = PeerReports::new();
@@ -188,7 +188,7 @@ impl Machine {
             }
             Chore::Save => {
                 room.outbox.take_has_moved();
-                self.effects.push_back(Effect::Save(id, room.outbox.cursors().clone()));
+                self.effects.push_back(Effect::Save(id, room.outbox.cursors_to_save()));
             }
             Chore::Consign => {
                 (room.is_consigning, room.consigned_at) = (false, Some(now));
@@ -230,7 +230,7 @@ impl Machine {
         }
         if !room.is_saving && room.outbox.take_has_moved() {
             room.is_saving = true;
-            let peers = room.outbox.cursors().taken.len() as u32;
+            let peers = room.outbox.peers() as u32;
             let at = now + SAVE_INTERVAL + SAVE_INTERVAL_PER_PEER * peers;
             self.chores.insert((at, Chore::Save, id.clone()));
         }
@@ -239,9 +239,7 @@ impl Machine {
     fn ended(&mut self, now: Instant, peer: OwnedServerName, outcome: Outcome) {
         let ending = self.links.end(now, &peer, outcome);
         for (id, range) in &ending.done {
-            if let Some(room) = self.rooms.get_mut(id)
-                && !room.outbox.is_starting_over(&peer)
-            {
+            if let Some(room) = self.rooms.get_mut(id) {
                 room.outbox.was_taken(&peer, range.clone());
             }
         }

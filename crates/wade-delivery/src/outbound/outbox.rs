@@ -11,7 +11,10 @@ use ruma::{OwnedServerName, ServerName};
 use wade_rooms::{Destinations, LogIndex, OutboxIndex};
 use wade_store::Cursors;
 
-use super::report::PeerReports;
+use super::{
+    report::PeerReports,
+    withheld::{Certainty, Omission, Withheld},
+};
 use crate::{gossip::Route, roster::Servers, transaction::MAX_PDUS};
 
 /// The most servers that a small room has.
@@ -23,6 +26,7 @@ pub(super) struct News {
     pub(super) end: OutboxIndex,
     pub(super) log_end: LogIndex,
     pub(super) destinations: Destinations,
+    pub(super) certainty: Certainty,
     pub(super) route: Route,
     pub(super) carriage: DelegateUse,
     /// Whether the room is small enough for us to do without gossip and delegates if need be.
@@ -72,8 +76,7 @@ pub(super) struct Outbox {
     consigned: HashMap<OwnedServerName, OutboxIndex>,
     /// Up to here delegates have failed a peer, and we push to it ourselves.
     recalled: HashMap<OwnedServerName, OutboxIndex>,
-    /// A transaction that is under way to one of these may lack what was withheld.
-    starting_over: HashSet<OwnedServerName>,
+    withheld: Withheld,
 }
 
 impl Outbox {
@@ -90,7 +93,7 @@ impl Outbox {
             awaiting_delegates,
             consigned,
             recalled,
-            starting_over: HashSet::new(),
+            withheld: Withheld::default(),
         }
     }
 
@@ -98,8 +101,18 @@ impl Outbox {
         self.is_small
     }
 
-    pub(super) fn cursors(&self) -> &Cursors {
-        &self.cursors
+    /// How many peers have a cursor.
+    pub(super) fn peers(&self) -> usize {
+        self.cursors.taken.len()
+    }
+
+    /// A restart goes back for what was withheld.
+    pub(super) fn cursors_to_save(&self) -> Cursors {
+        let mut cursors = self.cursors.clone();
+        for (peer, from) in self.withheld.iter() {
+            cursors.taken.insert(peer.clone(), from.min(self.cursor(peer)));
+        }
+        cursors
     }
 
     /// Whether any cursor has moved since this was last asked.
@@ -119,6 +132,15 @@ impl Outbox {
         let News { end, destinations, route, .. } = &self.news;
         self.is_small = destinations.servers().nth(SMALL_ROOM).is_none();
         let mut concerned = Vec::from_iter(destinations.changed_since(&old.destinations).cloned());
+        let is_resuming = old.end == OutboxIndex::default();
+        let backdated = concerned.iter().filter(|_| !is_resuming).filter_map(|peer| {
+            let passed = OutboxIndex::default()..self.cursor(peer);
+            Some((peer.clone(), first_newly_owed(&old.destinations, destinations, peer, passed)?))
+        });
+        let backdated = Vec::from_iter(backdated);
+        if self.news.certainty > old.certainty {
+            concerned.extend(self.withheld.iter().map(|(peer, _)| peer.clone()));
+        }
         if *end != old.end {
             concerned.extend(self.caught_up.drain());
         }
@@ -134,6 +156,7 @@ impl Outbox {
             self.advance(&name, self.cursor(&self.us).min(most));
             concerned.push(name);
         }
+        backdated.into_iter().for_each(|(peer, from)| self.go_back(&peer, from));
         if matches!(self.news.carriage, DelegateUse::ForNobody) {
             for peer in Vec::from_iter(self.consigned.keys().cloned()) {
                 self.recall(&peer);
@@ -145,6 +168,10 @@ impl Outbox {
 
     /// Files a peer by what it needs. One that `is_delicate` is not left to delegates.
     pub(super) fn review(&mut self, peer: &OwnedServerName, is_delicate: bool) -> Next {
+        if let Some(from) = self.withheld.take_if_due(peer, self.cursor(peer), self.news.certainty)
+        {
+            self.go_back(peer, from);
+        }
         match self.unsent(peer) {
             Some(unsent) if !is_delicate && self.suits_delegates(peer, &unsent) => {
                 self.awaiting_delegates.push(peer.clone());
@@ -170,7 +197,6 @@ impl Outbox {
 
     /// The first stretch to push to `peer` ourselves.
     pub(super) fn next_for(&mut self, peer: &OwnedServerName) -> Option<Range<OutboxIndex>> {
-        self.starting_over.remove(peer);
         let unsent = self.unsent(peer);
         if unsent.is_none() {
             self.review(peer, false);
@@ -268,14 +294,8 @@ impl Outbox {
         self.has_moved = true;
     }
 
-    /// Goes back for a `peer` from which events were withheld.
-    pub(super) fn start_over(&mut self, peer: &OwnedServerName, from: OutboxIndex) {
-        self.go_back(peer, from);
-        self.starting_over.insert(peer.clone());
-    }
-
-    pub(super) fn is_starting_over(&self, peer: &ServerName) -> bool {
-        self.starting_over.contains(peer)
+    pub(super) fn was_withheld(&mut self, peer: OwnedServerName, omission: Omission) {
+        self.withheld.note(peer, omission);
     }
 
     /// Adds this room's members, and what each has yet to take.
@@ -312,7 +332,8 @@ impl Outbox {
             };
             destinations.owed(peer, taken..*end).map(|owed| owed.start)
         };
-        destinations.ever_entitled().filter_map(first_owed).min().unwrap_or(*end)
+        let withheld = self.withheld.iter().map(|(_, from)| from);
+        destinations.ever_entitled().filter_map(first_owed).chain(withheld).min().unwrap_or(*end)
     }
 
     fn unsent(&self, peer: &OwnedServerName) -> Option<Range<OutboxIndex>> {
@@ -341,6 +362,22 @@ impl Outbox {
         if self.cursor(peer) < to {
             self.cursors.taken.insert(peer.clone(), to);
             self.has_moved = true;
+        }
+    }
+}
+
+/// The first place in `range` that is owed to `peer` by the `new` destinations, and was not by the `old`.
+fn first_newly_owed(
+    old: &Destinations,
+    new: &Destinations,
+    peer: &ServerName,
+    mut range: Range<OutboxIndex>,
+) -> Option<OutboxIndex> {
+    loop {
+        let owed = new.owed(peer, range.clone())?;
+        match old.owed(peer, owed.clone()) {
+            Some(before) if before.start == owed.start => range.start = before.end,
+            _ => return Some(owed.start),
         }
     }
 }

@@ -7,7 +7,7 @@ use http::Response;
 use parking_lot::Mutex;
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedServerName, ServerName};
 use serde_json::value::RawValue;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use wade_edus::{Bundle, EduQueue, MAX_EDUS};
 use wade_net::{Error, Transport};
 use wade_resync::cross_check::digests::Digests;
@@ -18,6 +18,7 @@ use super::{
     link::{Batch, Outcome},
     links::Contents,
     load::Share,
+    machine::Input,
     stretches::Stretches,
     suspects::Caution,
 };
@@ -47,6 +48,7 @@ pub(super) struct Sender {
     transport: Transport,
     digests: Digests,
     edus: EduQueue,
+    inputs: mpsc::Sender<Input>,
     pub(super) stretches: Stretches,
     bytes: Semaphore,
     /// For each peer whose last transaction of our events failed, the nonce to repeat it with.
@@ -67,10 +69,11 @@ impl Sender {
         transport: Transport,
         digests: Digests,
         edus: EduQueue,
+        inputs: mpsc::Sender<Input>,
     ) -> Self {
         let (stretches, bytes) = (Stretches::new(), Semaphore::new(MAX_BYTES_IN_FLIGHT));
         let nonces = Mutex::default();
-        Self { origin, store, rooms, transport, digests, edus, stretches, bytes, nonces }
+        Self { origin, store, rooms, transport, digests, edus, inputs, stretches, bytes, nonces }
     }
 
     pub(super) async fn send(
@@ -314,7 +317,12 @@ impl Sender {
         let mut events = Vec::new();
         for (room, range) in batch {
             let Some(room) = self.rooms.get(&room) else { continue };
-            events.extend(self.stretches.for_peer(&room, range, peer).await?);
+            let (some, omission) = self.stretches.for_peer(&room, range, peer).await?;
+            if let Some(omission) = omission {
+                let withheld = Input::Withheld(room.id().to_owned(), peer.to_owned(), omission);
+                self.inputs.send(withheld).await.ok();
+            }
+            events.extend(some);
         }
         // We broadcast a peer's joins and leaves for it, and it has those already.
         events.retain(|event| event.sender().server_name() != peer);

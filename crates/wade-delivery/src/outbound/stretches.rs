@@ -9,7 +9,10 @@ use wade_graph::ServerAcl;
 use wade_keys::Witnesses;
 use wade_rooms::{Destinations, Disclosed, OutboxIndex, Outgoing, Result, Room, View};
 
-use super::outbox::DelegatedRange;
+use super::{
+    outbox::DelegatedRange,
+    withheld::{Certainty, Omission},
+};
 use crate::roster::Servers;
 
 const MAX_KEPT_BYTES: u64 = 4 << 20;
@@ -62,21 +65,27 @@ impl Stretches {
         Self { kept, readers: Semaphore::new(MAX_READERS), began: Instant::now() }
     }
 
-    /// As much of `range` as `peer` may have.
+    /// As much of `range` as `peer` may have, and where it may yet be given more.
     pub(super) async fn for_peer(
         &self,
         room: &Room,
         range: Range<OutboxIndex>,
         peer: &ServerName,
-    ) -> Result<Vec<Disclosed>> {
-        let stretch = self.get(room, range).await?;
+    ) -> Result<(Vec<Disclosed>, Option<Omission>)> {
+        let stretch = self.get(room, range.clone()).await?;
         if let Some(events) = stretch.for_member(peer) {
-            return Ok(events);
+            return Ok((events, None));
         }
         let peer = peer.to_owned();
         let sift = move |view: &View| {
             let copies = stretch.events.iter().map(|news| view.news_or_redacted_for(&peer, news));
-            copies.filter_map(Result::transpose).collect()
+            let copies = copies.collect::<Result<Vec<_>>>()?;
+            let certainty = Certainty::of(view.status());
+            let first = copies.iter().position(Option::is_none);
+            let omission = first
+                .filter(|_| certainty < Certainty::Witnessed)
+                .map(|nth| Omission { from: OutboxIndex(range.start.0 + nth as u32), certainty });
+            Ok((copies.into_iter().flatten().collect(), omission))
         };
         self.read(room, sift).await
     }

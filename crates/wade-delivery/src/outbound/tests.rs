@@ -1,6 +1,7 @@
 //! The machine on a clock of our own.
 
 mod delegated;
+mod withheld;
 
 use std::{
     ops::Range,
@@ -16,6 +17,7 @@ use super::{
     links::{Contents, Intervals},
     machine::{Effect, Input, Machine},
     outbox::{DelegateUse, News},
+    withheld::Certainty,
 };
 use crate::gossip::Route;
 
@@ -30,6 +32,7 @@ struct Story {
     machine: Machine,
     now: Instant,
     saved: Vec<(OwnedRoomId, Cursors)>,
+    certainty: Certainty,
     route: Route,
     carriage: DelegateUse,
     may_push_to_all: bool,
@@ -63,6 +66,7 @@ impl Story {
             machine: Machine::new(name("us"), saved.clone(), intervals, now),
             now,
             saved,
+            certainty: Certainty::Witnessed,
             route: Route::default(),
             carriage: DelegateUse::ForNobody,
             may_push_to_all: false,
@@ -80,6 +84,7 @@ impl Story {
         let news = News {
             end,
             destinations: destinations.collect(),
+            certainty: self.certainty,
             route: self.route.clone(),
             carriage: self.carriage.clone(),
             may_push_to_all: self.may_push_to_all,
@@ -423,17 +428,4 @@ fn an_event_does_not_wait_behind_edus_for_thousands_of_peers() {
     story.edus(&Vec::from_iter(peers.iter().map(String::as_str)));
     assert_eq!(story.outbox(1, &["peer999"]), sent("peer999", 0..1));
     assert_eq!(story.answer("peer999", Taken)[..1], sent_edus("peer999"));
-}
-
-#[test]
-fn what_was_withheld_from_a_transaction_that_is_still_under_way_is_sent_after_it() {
-    let mut story = Story::new();
-    assert_eq!(story.outbox(2, &["peer"]), sent("peer", 0..2));
-
-    let withheld = Input::Withheld("!room".try_into().unwrap(), vec![name("peer")], OutboxIndex(0));
-    story.machine.handle(story.now, withheld);
-
-    assert_eq!(story.wait(MILLISECOND), []);
-    assert_eq!(story.answer("peer", Taken), sent("peer", 0..2));
-    assert_eq!(story.answer("peer", Taken), []);
 }

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::HashMap};
 
 use ruma::{OwnedServerName, ServerName};
-use wade_graph::{EventIndex, Graph, Membership, Prefix, RoomState};
+use wade_graph::{EventIndex, Graph, Membership, Prefix};
 
 use crate::{Removal, Result, Status, View, engine::has_left_by_itself};
 
@@ -47,18 +47,6 @@ impl View {
     pub fn has_left_by_itself(&self, server: &ServerName) -> Result<bool> {
         Ok(!self.status.destinations.contains(server)
             && has_left_by_itself(self, self.status.state.known(), server)?)
-    }
-
-    /// The servers that may have seemed out until `partial`, our last partial state, gave way to a
-    /// full one. Messages were withheld from them. One that is truly out is still owed those that do
-    /// not follow its removal.
-    pub fn wrongly_taken_for_out(&self, partial: RoomState) -> Result<Vec<OwnedServerName>> {
-        let mut servers = Vec::new();
-        for server in self.status.destinations.ever_entitled() {
-            let members = partial.known_on(self, server)?;
-            servers.extend((members.entries > members.joined).then(|| server.clone()));
-        }
-        Ok(servers)
     }
 }
 

@@ -135,13 +135,11 @@ fn a_message_beside_a_servers_ban_is_pushed_to_it_once_our_state_is_full() {
     server.fetch_all(&model);
     let after = server.send(&mut model, message(ADA, "He has gone")).unwrap();
     assert_eq!(is_sent(&server, "rogue", &beside), [false; 2]);
-    let partial = server.engine.status().state;
 
     server.resync(&model);
 
     assert!(server.serves("rogue", &beside) && !server.serves("rogue", &after));
     let (view, rogue) = (server.view(), owned_server_name!("rogue"));
-    assert_eq!(view.wrongly_taken_for_out(partial).unwrap(), std::slice::from_ref(&rogue));
     let news = |id| view.news(view.find(id).unwrap().unwrap()).unwrap();
     assert!(view.news_for(&rogue, &news(&beside)).unwrap().is_some());
     assert!(view.news_or_redacted_for(&rogue, &news(&after)).unwrap().is_none());
@@ -176,12 +174,9 @@ fn our_users_message_waits_for_full_state_to_go_to_a_server_whose_known_members_
         let said = ada_says(&mut model, &mut server);
         assert_eq!(is_sent(&server, "rogue", &said), [false; 2]);
         assert!(!is_given(&server, "rogue", &said));
-        let partial = server.engine.status().state;
 
         server.resync(&model);
 
         assert_eq!(is_sent(&server, "rogue", &said), [has_another_member; 2]);
-        let pushed_again = server.view().wrongly_taken_for_out(partial).unwrap();
-        assert!(!has_another_member || pushed_again == [owned_server_name!("rogue")]);
     }
 }

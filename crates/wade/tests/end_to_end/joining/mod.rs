@@ -29,6 +29,7 @@ mod transactions;
 mod unfinished;
 mod unverified;
 mod upheavals;
+mod withheld;
 
 use ruma::{
     MilliSecondsSinceUnixEpoch, TransactionId,
