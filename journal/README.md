@@ -25,6 +25,7 @@ is the machine's load average.
 - [The same store on PostgreSQL](two-databases.md)
 - [Which process may write](right-to-write.md)
 - [Expiry makes a server a later joiner](retention.md)
+- [A backlog does not expire until its plain peer has stored it](backlogs-under-retention.md)
 - [After an old or empty disk](lost-disks.md)
 - [The caveats in the operator's pages](operators-caveats.md)
 - [A resident is brought up to date before a rejoin](rejoining.md)

@@ -5,6 +5,7 @@
 //! ourselves: the [relay](crate::gossip) reaches the Wade servers, and others [`carry`] to the rest.
 //! EDUs share each peer's turns and back-off with events, and wait in their own [`EduQueue`].
 
+mod backlogs;
 mod delegates;
 mod doubts;
 mod fallback;
@@ -46,6 +47,7 @@ use wade_store::{Batch, Store};
 use wade_tasks::{spawn, spawn_service};
 
 use self::{
+    backlogs::Backlogs,
     delegates::Delegates,
     link::Outcome,
     links::Intervals,
@@ -64,7 +66,10 @@ const MAX_INPUTS: usize = 1024;
 
 /// A handle on the delivery that runs in the background.
 #[derive(Clone)]
-pub struct Delivery(mpsc::Sender<Input>);
+pub struct Delivery {
+    inputs: mpsc::Sender<Input>,
+    backlogs: Backlogs,
+}
 
 pub struct Parts {
     pub us: OwnedServerName,
@@ -89,9 +94,10 @@ impl Delivery {
             parts;
         let cursors = store.read(Store::delivery_cursors).await?;
         let (inputs, incoming) = mpsc::channel(MAX_INPUTS);
-        let delivery = Self(inputs.clone());
-        transport.on_answer(move |peer| delivery.heard_from(peer));
-        let delegates = Delegates::new(us.clone(), rosters, transport.clone(), inputs.clone());
+        let signs_of_life = inputs.clone();
+        transport.on_answer(move |peer| report_alive(&signs_of_life, peer));
+        let delegates =
+            Delegates::new(us.clone(), rosters.clone(), transport.clone(), inputs.clone());
         spawn_service(
             "new events to deliver",
             follow(
@@ -112,7 +118,7 @@ impl Delivery {
             store.clone(),
             rooms.clone(),
             transport.clone(),
-            digests,
+            (digests, rosters),
             edus.clone(),
             inputs.clone(),
         ));
@@ -121,6 +127,7 @@ impl Delivery {
             receipts::send_missed(sender.clone(), store.clone(), edus),
         );
         spawn_service("refused events and EDUs", refused::retry(sender.clone(), refusing));
+        let backlogs = Backlogs::new(sender.clone());
         let driver = Driver {
             machine: Machine::new(us.clone(), cursors, intervals(), Instant::now()),
             sender,
@@ -134,28 +141,34 @@ impl Delivery {
             transport,
         };
         spawn_service("delivery", driver.run(incoming));
-        Ok((Self(inputs), DelegateService::new(delegates, inbox)))
+        Ok((Self { inputs, backlogs }, DelegateService::new(delegates, inbox)))
     }
 
     /// It costs time in proportion to the servers of all rooms.
     pub async fn report(&self) -> PeerReports {
         let (reply, report) = oneshot::channel();
-        self.0.send(Input::Report(reply)).await.ok();
+        self.inputs.send(Input::Report(reply)).await.ok();
         report.await.unwrap_or_default()
     }
 
-    /// Nothing before this in the room's outbox is owed to anybody.
-    pub async fn first_undelivered(&self, room: &RoomId) -> OutboxIndex {
+    /// Nothing before this in the room's outbox is owed to anybody. Asking has plain peers' backlogs confirmed.
+    pub async fn first_undelivered(&self, room: &RoomId) -> wade_rooms::Result<OutboxIndex> {
         let (reply, first) = oneshot::channel();
-        self.0.send(Input::FirstUndelivered(room.to_owned(), reply)).await.ok();
-        first.await.unwrap_or_default()
+        self.inputs.send(Input::FirstUndelivered(room.to_owned(), reply)).await.ok();
+        let first = first.await.unwrap_or_default();
+        // In this order, since a backlog is noted before the cursor passes it.
+        Ok(self.backlogs.first_unconfirmed(room).await?.map_or(first, |it| it.min(first)))
     }
 
     /// Ends any rest that `peer` has earned by failing.
     pub fn heard_from(&self, peer: &ServerName) {
-        // When delivery is this busy, the peer's next request will do.
-        self.0.try_send(Input::Alive(peer.to_owned())).ok();
+        report_alive(&self.inputs, peer);
     }
+}
+
+fn report_alive(inputs: &mpsc::Sender<Input>, peer: &ServerName) {
+    // When delivery is this busy, the peer's next request will do.
+    inputs.try_send(Input::Alive(peer.to_owned())).ok();
 }
 
 /// Rates at which delivery takes about half of the processors, and leaves the rest to users.

@@ -41,7 +41,7 @@ impl Sweeper {
             *self = Self::new(self.delivery.clone());
         }
         let progress = self.rooms.entry(room.id().to_owned()).or_default();
-        let undelivered = self.delivery.first_undelivered(room.id()).await;
+        let undelivered = self.delivery.first_undelivered(room.id()).await?;
         let has_swept = room.sweep(&mut progress.events, undelivered).await?;
 
         let kept_from = status.horizon.kept_from;

@@ -49,6 +49,7 @@ pub mod parked;
 pub mod postgres;
 mod profile_fields;
 mod published_rooms;
+mod pushed_backlogs;
 pub mod pushers;
 mod read_queue;
 pub mod receipts;

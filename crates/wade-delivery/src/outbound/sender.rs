@@ -22,7 +22,10 @@ use super::{
     stretches::Stretches,
     suspects::Caution,
 };
-use crate::transaction::{Transaction, says_busy};
+use crate::{
+    roster::Rosters,
+    transaction::{Transaction, says_busy},
+};
 
 const MAX_BYTES_IN_FLIGHT: usize = 128 << 20;
 /// A transaction this small costs less than its connection, and never waits for the memory that
@@ -35,6 +38,9 @@ const DEFERRAL: Duration = Duration::from_secs(1);
 /// A peer may hang on an EDU that was put aside, and all else that it is owed waits meanwhile.
 const EARLIER_EDU_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// So many events may overfill Synapse's queue for a room, which other servers share. See [`super::backlogs`].
+const SHORTEST_BACKLOG: u32 = 75;
+
 /// How many refused events, and how many EDUs, are tried in one go.
 const RETRIED_AT_ONCE: u32 = 32;
 
@@ -42,11 +48,12 @@ const RETRIED_AT_ONCE: u32 = 32;
 const RECEIPT_LIFETIME: Duration = Duration::from_hours(7 * 24);
 
 pub(super) struct Sender {
-    origin: OwnedServerName,
-    store: Store,
-    rooms: Rooms,
-    transport: Transport,
+    pub(super) origin: OwnedServerName,
+    pub(super) store: Store,
+    pub(super) rooms: Rooms,
+    pub(super) transport: Transport,
     digests: Digests,
+    rosters: Rosters,
     edus: EduQueue,
     inputs: mpsc::Sender<Input>,
     pub(super) stretches: Stretches,
@@ -67,13 +74,25 @@ impl Sender {
         store: Store,
         rooms: Rooms,
         transport: Transport,
-        digests: Digests,
+        (digests, rosters): (Digests, Rosters),
         edus: EduQueue,
         inputs: mpsc::Sender<Input>,
     ) -> Self {
         let (stretches, bytes) = (Stretches::new(), Semaphore::new(MAX_BYTES_IN_FLIGHT));
         let nonces = Mutex::default();
-        Self { origin, store, rooms, transport, digests, edus, inputs, stretches, bytes, nonces }
+        Self {
+            origin,
+            store,
+            rooms,
+            transport,
+            digests,
+            rosters,
+            edus,
+            inputs,
+            stretches,
+            bytes,
+            nonces,
+        }
     }
 
     pub(super) async fn send(
@@ -266,7 +285,25 @@ impl Sender {
                 return Ok(outcome);
             }
         }
-        Ok(Outcome::Taken)
+        self.note_backlogs(peer, &batch).await.map(|()| Outcome::Taken)
+    }
+
+    /// Notes the backlogs of which a plain `peer` has just taken a part, before its cursors pass that.
+    async fn note_backlogs(&self, peer: &ServerName, batch: &Batch) -> Result<()> {
+        let mut change = wade_store::Batch::default();
+        for (id, range) in batch {
+            let Some(room) = self.rooms.get(id) else { continue };
+            let end = room.watch().borrow().outbox_end;
+            if end.0.saturating_sub(range.start.0) >= SHORTEST_BACKLOG
+                && !self.rosters.of(&room).wade.contains(peer)
+            {
+                change.note_pushed_backlog(id, peer, range.start..end);
+            }
+        }
+        if !change.is_empty() {
+            self.store.commit(change).await?;
+        }
+        Ok(())
     }
 
     /// Sends `count` events or EDUs. With `caution`, the peer has just taken an empty transaction.
@@ -313,7 +350,7 @@ impl Sender {
         self.bytes.acquire_many(bytes as u32).await.ok()
     }
 
-    async fn load(&self, peer: &ServerName, batch: Batch) -> Result<Vec<Disclosed>> {
+    pub(super) async fn load(&self, peer: &ServerName, batch: Batch) -> Result<Vec<Disclosed>> {
         let mut events = Vec::new();
         for (room, range) in batch {
             let Some(room) = self.rooms.get(&room) else { continue };

@@ -38,6 +38,7 @@ const BY_ID: &[&str] = &[
     "DELETE FROM followed_upgrades WHERE room_id = ?1 OR successor = ?1",
     "DELETE FROM owed_receipts WHERE room_id = ?1",
     "DELETE FROM published_rooms WHERE room_id = ?1",
+    "DELETE FROM pushed_backlogs WHERE room_id = ?1",
     "DELETE FROM receipts WHERE room_id = ?1",
     "DELETE FROM refused_events WHERE room_id = ?1",
     "DELETE FROM stripped WHERE room_id = ?1",

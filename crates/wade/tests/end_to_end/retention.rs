@@ -425,3 +425,28 @@ async fn a_user_can_redact_their_own_expired_message() {
         "known issue: an expired message cannot be redacted by its sender"
     );
 }
+
+#[tokio::test]
+async fn an_expired_backlog_is_kept_until_a_plain_peer_has_stored_it_and_no_longer() {
+    let world = World::new();
+    let (mut hub, peer) = (Server::new(&world), Puppet::new(&world).await);
+    hub.set("retention.messages_for", "1s").set("federation.repair", false).start().await;
+    let (ada, room) = public_room(&hub).await;
+    peer.join(&room, hub.name()).await;
+    peer.go_down();
+    let (texts, mut last) = (Vec::from_iter((0..120).map(|n| format!("zq-{n}."))), String::new());
+    for text in &texts {
+        last = ada.say(&room, text).await;
+    }
+    let has_expired = async || (ada.event(&room, &escape(&last)).await.status == 404).then_some(());
+    eventually("the backlog has expired", has_expired).await;
+
+    // The first attempt to make up for that is thrown away in part too.
+    peer.discard(texts.len() + 30);
+    peer.come_back();
+
+    for text in &texts {
+        peer.hears(|event| event["content"]["body"] == **text).await;
+    }
+    forgets(&hub, &texts[100]).await;
+}

@@ -60,6 +60,8 @@ struct Inbox {
     /// The signature of the request for each of its empty streams, while that is open.
     readers: Vec<Weak<String>>,
     serves_no_events: bool,
+    /// How many more events it acknowledges without keeping them.
+    to_discard: usize,
 }
 
 impl Puppet {
@@ -249,6 +251,11 @@ impl Puppet {
         self.inbox.send_modify(|inbox| inbox.is_down = true);
     }
 
+    /// Acknowledges the next `count` events and throws them away, as Synapse does when its queue is long.
+    pub(crate) fn discard(&self, count: usize) {
+        self.inbox.send_modify(|inbox| inbox.to_discard = count);
+    }
+
     /// From now on it answers `status` to any transaction that has `text` in it.
     pub(crate) fn fail_on(&self, text: &str, status: u16) {
         let status = status.try_into().unwrap();
@@ -395,7 +402,9 @@ async fn receive(
         {
             (status, inbox.refused) = (*refusal, inbox.refused + 1);
         } else {
-            inbox.events.extend(transaction["pdus"].as_array().into_iter().flatten().cloned());
+            let pdus = transaction["pdus"].as_array().map_or(&[][..], |it| it);
+            inbox.events.extend(pdus.iter().skip(inbox.to_discard).cloned());
+            inbox.to_discard = inbox.to_discard.saturating_sub(pdus.len());
             inbox.edus.extend(transaction["edus"].as_array().into_iter().flatten().cloned());
             inbox.pushers.resize(inbox.events.len(), origin);
         }
