@@ -13,9 +13,9 @@ mod link;
 mod links;
 mod load;
 mod machine;
+mod missed;
 mod outbox;
 mod pace;
-mod receipts;
 mod refused;
 mod report;
 mod sender;
@@ -119,13 +119,10 @@ impl Delivery {
             rooms.clone(),
             transport.clone(),
             (digests, rosters),
-            edus.clone(),
+            edus,
             inputs.clone(),
         ));
-        spawn_service(
-            "missed receipts",
-            receipts::send_missed(sender.clone(), store.clone(), edus),
-        );
+        spawn_service("missed receipts and presence", missed::send(sender.clone()));
         spawn_service("refused events and EDUs", refused::retry(sender.clone(), refusing));
         let backlogs = Backlogs::new(sender.clone());
         let driver = Driver {

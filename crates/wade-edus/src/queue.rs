@@ -17,6 +17,7 @@ use wade_store::{
     Batch, Result, Store, StreamPosition,
     edus::{EduKey, NewEdu},
     receipts::Receipt,
+    seen_users::SeenUser,
 };
 
 use crate::{Edu, MAX_EDUS};
@@ -53,7 +54,7 @@ pub struct EduQueue {
     store: Store,
     waiting: Arc<Mutex<Waiting>>,
     added: Arc<Notify>,
-    receipt_added: Arc<Notify>,
+    owed_added: Arc<Notify>,
 }
 
 #[derive(Default)]
@@ -69,6 +70,7 @@ enum Trace {
     Nothing,
     Queued(EduKey),
     OwedReceipt(StreamPosition),
+    OwedPresence(EduKey),
 }
 
 /// The EDUs of one transaction.
@@ -87,7 +89,7 @@ impl EduQueue {
             store,
             waiting: Arc::default(),
             added: Arc::default(),
-            receipt_added: Arc::default(),
+            owed_added: Arc::default(),
         };
         queue.report(destinations);
         Ok(queue)
@@ -128,14 +130,32 @@ impl EduQueue {
                 Trace::OwedReceipt(position),
                 &Edu::of_receipt(receipt),
             );
-            self.receipt_added.notify_one();
+            self.owed_added.notify_one();
         }
         Ok(())
     }
 
-    /// Waits until a receipt has been sent since the last call. For one caller only.
-    pub async fn next_receipt(&self) {
-        self.receipt_added.notified().await;
+    /// The same for a `batch` that sets some users' presence, each with the servers that are to be told.
+    pub async fn commit_presence(
+        &self,
+        mut batch: Batch,
+        changes: Vec<(SeenUser, BTreeSet<OwnedServerName>)>,
+    ) -> Result<()> {
+        for (number, (seen, destinations)) in (0..).zip(&changes) {
+            destinations.iter().for_each(|it| batch.add_owed_presence(it, &seen.user_id, number));
+        }
+        let position = self.store.commit(batch).await?;
+        for (number, (seen, destinations)) in (0..).zip(changes) {
+            let trace = Trace::OwedPresence(EduKey { position, number });
+            self.add_transient(destinations, trace, &Edu::of_presence(&seen));
+            self.owed_added.notify_one();
+        }
+        Ok(())
+    }
+
+    /// Waits until a receipt or a presence has been sent since the last call. For one caller only.
+    pub async fn next_owed(&self) {
+        self.owed_added.notified().await;
     }
 
     /// Sends `edu` once, if that can be done soon. It is lost in an outage or a restart.
@@ -257,6 +277,7 @@ impl EduQueue {
                 Trace::Nothing => {}
                 Trace::Queued(key) => batch.remove_edu(destination, key),
                 Trace::OwedReceipt(position) => batch.remove_owed_receipt(destination, position),
+                Trace::OwedPresence(change) => batch.remove_owed_presence(destination, change),
             }
         }
         if !batch.is_empty() {
@@ -282,10 +303,15 @@ impl Bundle {
         Self { edus: edus.collect(), nonce: rand::random() }
     }
 
+    pub fn of_owed_presence(owed: &[(EduKey, SeenUser)]) -> Self {
+        let edus = owed.iter().map(|(key, it)| (Trace::OwedPresence(*key), Edu::of_presence(it)));
+        Self { edus: edus.collect(), nonce: rand::random() }
+    }
+
     fn keys(&self) -> impl Iterator<Item = EduKey> {
         self.edus.iter().filter_map(|(trace, _)| match trace {
             Trace::Queued(key) => Some(*key),
-            Trace::Nothing | Trace::OwedReceipt(_) => None,
+            Trace::Nothing | Trace::OwedReceipt(_) | Trace::OwedPresence(_) => None,
         })
     }
 

@@ -18,7 +18,7 @@ use ruma::{
 };
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
-use wade_edus::EduHandlers;
+use wade_edus::{EduHandlers, PRESENCE_LIFETIME};
 use wade_graph::Membership;
 use wade_http::{MatrixError, Result};
 use wade_store::{
@@ -35,9 +35,7 @@ const MAX_STATUS_BYTES: usize = 1024;
 /// About 10 MiB. Further users of other servers count as offline.
 const MAX_USERS: usize = 20_000;
 const CHECK_EVERY: Duration = Duration::from_secs(10);
-/// Another server's user is offline after this long without a word. We repeat ours a little sooner.
-/// Both are what Synapse expects.
-const REMOTE_LIFETIME: Duration = Duration::from_mins(30);
+/// A little sooner than other servers take our users to be offline.
 const REPEAT_AFTER: Duration = Duration::from_mins(25);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -308,7 +306,7 @@ impl Presence {
                     entry.state = entry.devices.state();
                     own.push(user.clone());
                 }
-            } else if entry.exchanged.elapsed() > REMOTE_LIFETIME {
+            } else if entry.exchanged.elapsed() > PRESENCE_LIFETIME {
                 silent.push(user.clone());
             }
         }

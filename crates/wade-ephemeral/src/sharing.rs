@@ -8,7 +8,7 @@ use wade_edus::{Edu, EduQueue};
 use wade_graph::{Lookup, Membership, Slot};
 use wade_http::{MatrixError, Result};
 use wade_rooms::{Room, Rooms, Status, View};
-use wade_store::{Batch, receipts::Receipt};
+use wade_store::{Batch, receipts::Receipt, seen_users::SeenUser};
 
 /// An EDU cannot be relayed, so beyond this many other servers it goes to none (ruling 12).
 const MAX_SERVERS: usize = 100;
@@ -78,12 +78,25 @@ impl Sharing {
         edu_type: &str,
         content: &impl Serialize,
     ) -> Result<()> {
-        self.send_to(self.servers_in(rooms), edu_type, content)
+        let servers = self.servers_in(rooms);
+        if !servers.is_empty() {
+            self.queue.send_once(servers, &Edu::new(edu_type, content)?);
+        }
+        Ok(())
     }
 
     /// Commits `batch`, which sets the public `receipt`, and tells the servers in its room.
     pub(crate) async fn commit_receipt(&self, batch: Batch, receipt: &Receipt) -> Result<()> {
         Ok(self.queue.commit_receipt(batch, receipt, self.servers_in([&*receipt.room_id])).await?)
+    }
+
+    /// Commits `batch`, which has these `changes` of presence, and tells each one's servers.
+    pub(crate) async fn commit_presence(
+        &self,
+        batch: Batch,
+        changes: Vec<(SeenUser, BTreeSet<OwnedServerName>)>,
+    ) -> Result<()> {
+        Ok(self.queue.commit_presence(batch, changes).await?)
     }
 
     /// Those to which [`Self::send`] sends.
@@ -98,18 +111,6 @@ impl Sharing {
             servers.extend(allowed.cloned());
         }
         servers
-    }
-
-    pub(crate) fn send_to(
-        &self,
-        servers: BTreeSet<OwnedServerName>,
-        edu_type: &str,
-        content: &impl Serialize,
-    ) -> Result<()> {
-        if !servers.is_empty() {
-            self.queue.send_once(servers, &Edu::new(edu_type, content)?);
-        }
-        Ok(())
     }
 }
 

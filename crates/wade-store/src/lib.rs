@@ -43,6 +43,7 @@ mod lost_entries;
 pub mod media;
 mod notice_rooms;
 mod numbers;
+mod owed_presence;
 mod owed_receipts;
 mod parallel;
 pub mod parked;

@@ -5,14 +5,14 @@ use std::{collections::HashMap, time::Duration};
 use bytes::Bytes;
 use http::Response;
 use parking_lot::Mutex;
-use ruma::{MilliSecondsSinceUnixEpoch, OwnedServerName, ServerName};
+use ruma::{OwnedServerName, ServerName};
 use serde_json::value::RawValue;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use wade_edus::{Bundle, EduQueue, MAX_EDUS};
 use wade_net::{Error, Transport};
 use wade_resync::cross_check::digests::Digests;
 use wade_rooms::{Disclosed, OutboxIndex, Result, Rooms};
-use wade_store::{Store, StreamPosition, receipts::Receipt};
+use wade_store::Store;
 
 use super::{
     link::{Batch, Outcome},
@@ -44,9 +44,6 @@ const SHORTEST_BACKLOG: u32 = 75;
 /// How many refused events, and how many EDUs, are tried in one go.
 const RETRIED_AT_ONCE: u32 = 32;
 
-/// A peer that has been away for longer is not sent a receipt any more.
-const RECEIPT_LIFETIME: Duration = Duration::from_hours(7 * 24);
-
 pub(super) struct Sender {
     pub(super) origin: OwnedServerName,
     pub(super) store: Store,
@@ -54,7 +51,7 @@ pub(super) struct Sender {
     pub(super) transport: Transport,
     digests: Digests,
     rosters: Rosters,
-    edus: EduQueue,
+    pub(super) edus: EduQueue,
     inputs: mpsc::Sender<Input>,
     pub(super) stretches: Stretches,
     bytes: Semaphore,
@@ -162,41 +159,6 @@ impl Sender {
             }
         }
         Ok(retried)
-    }
-
-    /// Sends a transaction of the receipts that `peer` has been owed since `until` or before.
-    pub(super) async fn send_owed_receipts(
-        &self,
-        peer: &ServerName,
-        until: StreamPosition,
-    ) -> Result<Retried> {
-        let name = peer.to_owned();
-        let owed =
-            self.store.read(move |it| it.owed_receipts(&name, until, MAX_EDUS as u32)).await?;
-        let (due, void): (Vec<_>, Vec<_>) =
-            owed.into_iter().partition(|(_, receipt)| self.is_due(peer, receipt));
-        if due.is_empty() && void.is_empty() {
-            return Ok(Retried::NoneLeft);
-        }
-        self.edus.remove(peer, &Bundle::of_owed_receipts(&void)).await?;
-        let bundle = Bundle::of_owed_receipts(&due);
-        if !due.is_empty()
-            && Transaction::of_edus(&self.origin, &bundle)
-                .send(&self.transport, peer)
-                .await
-                .is_err()
-        {
-            return Ok(Retried::NoneTaken);
-        }
-        self.edus.remove(peer, &bundle).await?;
-        Ok(Retried::SomeTaken)
-    }
-
-    fn is_due(&self, peer: &ServerName, receipt: &Receipt) -> bool {
-        let age = u64::from(MilliSecondsSinceUnixEpoch::now().get()).saturating_sub(receipt.time);
-        let status = self.rooms.get(&receipt.room_id).map(|room| room.status());
-        Duration::from_millis(age) < RECEIPT_LIFETIME
-            && status.is_some_and(|it| it.destinations.contains(peer) && it.acl.allows(peer))
     }
 
     async fn send_earlier_edus(

@@ -2,27 +2,18 @@
 //!
 //! Devices are not saved, so a user of ours who does not sync again goes offline at the next check.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    mem,
-    time::Duration,
-};
+use std::{collections::BTreeSet, mem, time::Duration};
 
-use ruma::{
-    MilliSecondsSinceUnixEpoch, OwnedServerName, UserId,
-    api::federation::transactions::edu::{PresenceContent, PresenceUpdate},
-};
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedServerName, UserId};
 use tokio::time::Instant;
+use wade_edus::PRESENCE_LIFETIME;
 use wade_http::Result;
 use wade_store::{Batch, Store, seen_users::SeenUser};
 
-use super::{EDU_TYPE, Entry, Presence, REMOTE_LIFETIME, Users};
+use super::{Entry, Presence, Users};
 
-/// With the longest statuses, these still fit in an EDU.
-const UPDATES_PER_EDU: usize = 25;
-
-/// Updates, by the servers that are to be told.
-type News = BTreeMap<BTreeSet<OwnedServerName>, Vec<PresenceUpdate>>;
+/// Each change, with the servers that are to be told.
+type News = Vec<(SeenUser, BTreeSet<OwnedServerName>)>;
 
 impl Presence {
     /// Brings back those of the last run's users of whom this run has not heard.
@@ -50,7 +41,7 @@ impl Presence {
         let (rooms, last_active) = (self.rooms_of(&user_id).await?, from_ms(last_active));
         let last_active = last_active.unwrap_or_else(Instant::now);
         let mut entry = Entry { rooms, last_active, status, ..Entry::offline() };
-        if let Some(exchanged) = from_ms(exchanged).filter(|it| it.elapsed() <= REMOTE_LIFETIME) {
+        if let Some(exchanged) = from_ms(exchanged).filter(|it| it.elapsed() <= PRESENCE_LIFETIME) {
             (entry.state, entry.exchanged) = (state, exchanged);
         }
         let mut users = self.0.users.lock();
@@ -74,18 +65,11 @@ impl Presence {
             if unsaved.is_empty() {
                 return Ok(());
             }
-            shared.store.commit(batch).await.inspect_err(|_| {
+            shared.sharing.commit_presence(batch, news).await.inspect_err(|_| {
                 for (user, servers) in unsaved {
                     shared.users.lock().unsaved.entry(user).or_default().extend(servers);
                 }
-            })?;
-            for (servers, updates) in news {
-                for some in updates.chunks(UPDATES_PER_EDU) {
-                    let edu = PresenceContent::new(some.into());
-                    shared.sharing.send_to(servers.clone(), EDU_TYPE, &edu)?;
-                }
-            }
-            Ok(())
+            })
         });
         wade_tasks::joined(saving).await
     }
@@ -106,16 +90,15 @@ impl Users {
                 batch.remove_seen_user(user);
                 continue;
             };
-            batch.set_seen_user(SeenUser {
+            let seen = SeenUser {
                 user_id: user.clone(),
                 last_active: to_ms(entry.last_active),
                 state: entry.state.clone(),
                 status: entry.status.clone(),
                 exchanged: to_ms(entry.exchanged),
-            });
-            if !servers.is_empty() {
-                news.entry(servers.clone()).or_default().push(entry.update(user));
-            }
+            };
+            news.extend((!servers.is_empty()).then(|| (seen.clone(), servers.clone())));
+            batch.set_seen_user(seen);
         }
         (batch, news)
     }

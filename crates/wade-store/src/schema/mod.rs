@@ -93,6 +93,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("redaction_jobs.sql"),
     include_str!("email_links.sql"),
     include_str!("pushed_backlogs.sql"),
+    include_str!("owed_presence.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

@@ -93,18 +93,17 @@ async fn a_peer_is_told_of_a_user_who_does_not_come_back_after_our_restart() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a peer that is down misses presence")]
 async fn a_change_of_presence_waits_for_a_peer_that_is_down() {
     let Scene { world, mut hub, room, ada, _other, .. } = Scene::new().await;
     let peer = Puppet::new(&world).await;
     peer.join(&room, hub.name()).await;
     peer.go_down();
-    let away = json!({ "presence": "offline", "status_msg": "Gone fishing" });
-    ada.put(&format!("/presence/{}/status", ada.id), away).await.ok();
+    for status in ["Packing", "Gone fishing"] {
+        let away = json!({ "presence": "offline", "status_msg": status });
+        ada.put(&format!("/presence/{}/status", ada.id), away).await.ok();
+    }
     hub.crash_and_restart().await;
     peer.come_back();
-    let later = json!({ "messages": { peer.user().as_str(): { "*": {} } } });
-    ada.put("/sendToDevice/org.example.later/1", later).await.ok();
-    let sent = Value::from(peer.is_sent_edu_with("org.example.later").await).to_string();
-    assert!(sent.contains("Gone fishing"), "known issue: a peer that is down misses presence");
+    let sent = Value::from(peer.is_sent_edu_with("Gone fishing").await).to_string();
+    assert!(!sent.contains("Packing"), "only the latest is sent: {sent}");
 }
