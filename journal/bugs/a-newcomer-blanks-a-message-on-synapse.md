@@ -11,6 +11,8 @@ One that is silent counts if it has answered in the last ten minutes. If none is
 
 **The cost.** Until Synapse hears from such a member, it lacks the newcomer's first messages too. Its request can take 3 s longer.
 
-**What is left.** The message is blanked if none of those members reaches Synapse [in five minutes](a-withheld-copy-kept-a-newcomer-unheard.md). A server that may read it, and is still seeking its content, serves what it has.
+**What is left.** The message is blanked if none of those members reaches Synapse [in five minutes](a-withheld-copy-kept-a-newcomer-unheard.md).
 
-**The tests.** `a_plain_member_gets_a_newcomers_blank_copy_only_once_no_other_reader_is_left` and `an_honest_newcomer_blanks_no_message_on_synapse`.
+**A server that is still seeking the content** used to serve what it had. It now withholds that too. There a member's copy shows whether it has the content, so one that is stripped does not count. For a message that we may not read, every copy that we get is stripped.
+
+**The tests.** `a_plain_member_gets_a_newcomers_blank_copy_only_once_no_other_reader_is_left`, `a_plain_member_gets_no_blank_copy_of_a_message_whose_content_is_still_sought` and `an_honest_newcomer_blanks_no_message_on_synapse`.

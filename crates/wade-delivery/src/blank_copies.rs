@@ -1,4 +1,5 @@
-//! Messages that a plain peer may read, and that we hold stripped because we may not.
+//! Messages that a plain peer may read, and that we hold stripped: because we may not, or because we have
+//! yet to find their content.
 //!
 //! Synapse keeps the first copy that it gets, so it is left to get them from a server that has them whole.
 //! But it drops what follows an event that it lacks. So if no such server is left, it gets our copy.
@@ -14,7 +15,8 @@ use futures_util::future::join_all;
 use quick_cache::sync::Cache;
 use ruma::{EventId, OwnedEventId, OwnedServerName, ServerName, api::federation::event::get_event};
 use tokio::time::Instant;
-use wade_keys::KeyRing;
+use wade_graph::Body;
+use wade_keys::{KeyRing, verify::parse};
 use wade_limits::sizes;
 use wade_net::{Limits, Transport};
 use wade_protocol::Extension;
@@ -32,6 +34,13 @@ pub struct BlankCopies {
     keys: KeyRing,
     transport: Transport,
     waits: Waits,
+}
+
+/// A server that may read a message, and whether we may too.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Reader {
+    server: OwnedServerName,
+    is_visible: bool,
 }
 
 /// When each peer was first seen to need each message.
@@ -77,32 +86,42 @@ impl BlankCopies {
                     && view.is_blank_for(&peer, &event)?
                     && waits.may_go_on(&peer, &id)
                 {
-                    blank.insert(id, view.other_readers(&peer, &event)?);
+                    let is_visible = view.is_visible_to_us(&event)?;
+                    let readers = view.other_readers(&peer, &event)?.into_iter();
+                    blank.insert(
+                        id,
+                        Vec::from_iter(readers.map(|server| Reader { server, is_visible })),
+                    );
                 }
             }
             Ok(blank)
         };
         let blank = room.read(list).await?;
-        // Each server is asked for one message, which stands for the others.
+        // Each server is asked for one message of each kind, which stands for the others.
         let mut samples = BTreeMap::new();
         for (id, readers) in &blank {
-            samples.extend(readers.iter().map(|server| (server.clone(), id.clone())));
+            samples.extend(readers.iter().map(|reader| (reader.clone(), id.clone())));
         }
         let asked = samples.into_iter().take(MOST_ASKED);
-        let asked =
-            asked.map(async |(server, id)| self.may_hold(&server, &id).await.then_some(server));
+        let asked = asked
+            .map(async |(reader, id)| self.may_hold(&reader, room, &id).await.then_some(reader));
         let holders = BTreeSet::from_iter(join_all(asked).await.into_iter().flatten());
         let held =
             blank.into_iter().filter(|(_, readers)| readers.iter().any(|it| holders.contains(it)));
         Ok(held.map(|(id, _)| id).collect())
     }
 
+    /// Whether the `reader` may have `event` whole. Its copy shows that only if we may read the event too.
     /// A server that has only just gone silent may be restarting.
-    async fn may_hold(&self, server: &ServerName, event: &EventId) -> bool {
+    async fn may_hold(&self, reader: &Reader, room: &Room, event: &EventId) -> bool {
+        let Reader { server, is_visible } = reader;
         let request = get_event::v1::Request::new(event.to_owned());
         let limits = Limits { timeout: TIMEOUT, ..Limits::up_to(sizes::EVENT_ANSWER) };
         match self.transport.send_within(server, request, limits).await {
-            Ok(_) => true,
+            Ok(answer) => {
+                let copy = parse(room.version(), room.id(), &answer.pdu);
+                copy.is_ok_and(|it| it.id() == event && (it.body() == Body::Intact || !is_visible))
+            }
             Err(error) => error.denial().is_none() && self.transport.is_alive(server),
         }
     }

@@ -94,14 +94,14 @@ impl View {
         }
     }
 
-    /// Whether `server` may read `message`, and our copy is stripped only because we may not (ruling 26).
+    /// Whether `server` may read `message`, and our copy is stripped though we know of no redaction (ruling 26).
+    /// Either we may not read it, or we have yet to find its content.
     pub fn is_blank_for(&self, server: &ServerName, message: &Event) -> Result<bool> {
         Ok(message.state_key().is_none()
             && !is_dummy(message)
             && self.cache.body(message.index)? != Body::Intact
             && self.cache.redaction_of(message)?.is_none()
             && !self.meta(message.index)?.is_rejected()
-            && !self.is_visible_to_us(message)?
             && self.share(server, message, &self.basis(message)?)? == Share::All)
     }
 

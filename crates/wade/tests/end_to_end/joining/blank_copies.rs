@@ -9,8 +9,9 @@ use ruma::{
     uint,
 };
 use serde_json::json;
+use wade_graph::Verified;
 
-use super::{converge, has_membership, scroll_back};
+use super::{Pen, converge, has_membership, pdu, public_room, push, scroll_back};
 use crate::harness::{Puppet, World, eventually};
 
 #[tokio::test]
@@ -48,4 +49,34 @@ async fn a_plain_member_gets_a_newcomers_blank_copy_only_once_no_other_reader_is
     ada.leave(&room).await;
     has_membership(&bob, &room, &ada, "leave").await;
     assert_eq!(messages_by_each_route().await, [1; 3]);
+}
+
+/// The author has one message whole only after the hub's first search for its content, and the other never.
+#[tokio::test]
+async fn a_plain_member_gets_no_blank_copy_of_a_message_whose_content_is_still_sought() {
+    let world = World::new();
+    let (hub, author, plain) = tokio::join!(world.wade(), Puppet::new(&world), Puppet::new(&world));
+    let (ada, room) = public_room(&hub).await;
+    plain.join(&room, hub.name()).await;
+    let pen = Pen::of(&author, &hub, &ada, &room).await;
+    let parent = ada.say(&room, "Go on").await;
+    let ask = async |event: &Verified| {
+        plain.ask(hub.name(), get_event::v1::Request::new(event.id().to_owned())).await
+    };
+    let [sought, redacted] = ["Sought", "Redacted"].map(|text| pen.message(text, &parent));
+    let [sought_copy, redacted_copy] = [&sought, &redacted].map(|event| {
+        let mut copy = pdu(event);
+        copy["content"] = json!({});
+        copy
+    });
+    author.keep(redacted_copy.clone());
+    push(&author, &hub, &[sought_copy, redacted_copy]).await.ok();
+    let is_served = async || (ask(&redacted).await.status == 200).then_some(());
+    eventually("what nobody has whole is served", is_served).await;
+
+    author.keep(pdu(&sought));
+
+    let answer = ask(&sought).await;
+    let is_whole = answer.body["pdus"][0]["content"]["body"] == "Sought";
+    assert!(answer.status == 503 || is_whole, "{}", answer.body);
 }
