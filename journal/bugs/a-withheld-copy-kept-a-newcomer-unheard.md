@@ -10,5 +10,8 @@
 
 **The test.** `each_peers_wait_for_each_whole_copy_ends_however_often_it_asks`.
 
-**What is left.** If the newcomer goes on speaking meanwhile, Synapse takes the later messages across the hole, and the first misses its syncs.
-`a_newcomers_first_message_reaches_a_synapse_that_missed_an_earlier_one` is expected to fail. A message that is blank for good is the greater harm.
+**The first message.** If the newcomer went on speaking meanwhile, Synapse took the later messages across the hole, and the first missed its syncs. It crosses only from the third event after the join.
+So where history is hidden from us, two dummy events go ahead of our first. They are signed with it and not at the join, so that a user who never speaks costs the room nothing.
+The five minutes stay, since a message whose content we still seek makes a hole that no dummy covers.
+
+The tests are `two_dummy_events_go_ahead_of_a_newcomers_first_message_if_history_is_hidden_from_it` and, with Synapse, `a_newcomers_first_message_reaches_a_synapse_that_missed_an_earlier_one`.

@@ -76,6 +76,7 @@ impl Room {
         let (now, condition) = (self.clock(), self.condition);
         let build = self.writer.call(move |engine| {
             engine.check_condition(condition, &draft)?;
+            engine.lead_in(&draft, now())?;
             engine.build_for_policy_server(&draft, now())
         });
         let event = self.with_policy_signature(build.await?).await?;

@@ -61,6 +61,7 @@ impl Room {
         let Some(transaction) = transaction.clone().filter(|_| self.cache.store.is_remote()) else {
             let send = move |engine: &mut Engine| {
                 engine.check_condition(condition, &draft)?;
+                engine.lead_in(&draft, now())?;
                 engine.send(&draft, transaction, now())
             };
             return self.writer.call_favoured(send).await;
@@ -73,6 +74,7 @@ impl Room {
         // The claim is a part of the outcome, so it is dropped only after the commit.
         let send = move |engine: &mut Engine| {
             engine.check_condition(condition, &draft)?;
+            engine.lead_in(&draft, now())?;
             Ok((engine.send_unless(made, &draft, claim.transaction.clone(), now())?, claim))
         };
         Ok(self.writer.call_favoured(send).await?.0)

@@ -89,11 +89,7 @@ known_issues! { denied_servers:
 
 fixed! { blank_copies:
     an_honest_newcomer_blanks_no_message_on_synapse,
-}
-
-known_issues! { withheld_copies:
-    a_newcomers_first_message_reaches_a_synapse_that_missed_an_earlier_one
-        => "Sam's sync lacks",
+    a_newcomers_first_message_reaches_a_synapse_that_missed_an_earlier_one,
 }
 
 known_issues! { joins_lost_with_their_witness:

@@ -31,6 +31,10 @@ pub fn is_dummy(event: &Pdu) -> bool {
     event.state_key().is_none() && event.type_name() == DUMMY_EVENT
 }
 
+pub(super) fn dummy_of(sender: OwnedUserId) -> Draft {
+    Draft { sender, kind: DUMMY_EVENT.into(), state_key: None, content: Default::default() }
+}
+
 /// The users who may ban according to `state`, the most powerful first.
 pub(crate) fn moderators_in<G: Graph>(
     graph: &G,
@@ -53,8 +57,7 @@ impl Engine {
             if self.cache().store.account(&sender)?.is_some_and(|account| account.is_deactivated) {
                 continue;
             }
-            let (kind, content) = (DUMMY_EVENT.into(), Default::default());
-            let draft = Draft { sender, kind, state_key: None, content };
+            let draft = dummy_of(sender);
             match self.build_after(&parents, &draft, now).and_then(|event| self.admit(event)) {
                 Err(error @ Error::Unauthorized(_)) => refusal = error,
                 outcome => return outcome.map(|event| event.id().to_owned()),

@@ -7,6 +7,7 @@ pub(super) mod exits;
 pub(super) mod further_joins;
 pub(super) mod hole_search;
 mod kicks;
+mod lead_in;
 pub(super) mod local;
 mod lost_joins;
 pub(super) mod merge;

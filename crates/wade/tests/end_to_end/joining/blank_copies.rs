@@ -1,5 +1,7 @@
 //! A newcomer holds a message stripped, and a plain member that may read it asks for it.
 
+use std::collections::BTreeMap;
+
 use ruma::{
     OwnedEventId, OwnedRoomId,
     api::federation::{
@@ -79,4 +81,27 @@ async fn a_plain_member_gets_no_blank_copy_of_a_message_whose_content_is_still_s
     let answer = ask(&sought).await;
     let is_whole = answer.body["pdus"][0]["content"]["body"] == "Sought";
     assert!(answer.status == 503 || is_whole, "{}", answer.body);
+}
+
+#[tokio::test]
+async fn two_dummy_events_go_ahead_of_a_newcomers_first_message_if_history_is_hidden_from_it() {
+    for (visibility, dummies) in [("joined", 2), ("shared", 0)] {
+        let world = World::new();
+        let (hub, home, plain) = tokio::join!(world.wade(), world.wade(), Puppet::new(&world));
+        let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+        let setting = json!({ "history_visibility": visibility });
+        ada.set_state(&room, "m.room.history_visibility", setting).await;
+        plain.join(&room, hub.name()).await;
+        bob.join(&room, hub.name()).await;
+
+        for text in ["First", "Second"] {
+            bob.say(&room, text).await;
+        }
+
+        let pushed = plain.is_pushed(|event| event["content"]["body"] == "Second").await;
+        let bobs = pushed.iter().filter(|it| it["sender"] == bob.id && it["state_key"].is_null());
+        let by_depth = BTreeMap::from_iter(bobs.map(|it| (it["depth"].as_u64(), &it["type"])));
+        let expected = [vec!["org.matrix.dummy_event"; dummies], vec!["m.room.message"; 2]];
+        assert_eq!(Vec::from_iter(by_depth.into_values()), expected.concat());
+    }
 }

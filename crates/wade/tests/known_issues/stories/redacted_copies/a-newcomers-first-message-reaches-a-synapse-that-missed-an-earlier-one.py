@@ -1,7 +1,6 @@
 """History is for those who were joined. While the link from Alice's Wade to Synapse is down, she speaks, and Bob joins from a second
 Wade and says a few things. Then the link comes back. Sam's sync on Synapse must have all that Bob said (Q2, Q5).
 
-Cause: Bob's server withholds its stripped copy of Alice's message, so Synapse drops his first message, and takes later ones across the hole.
 CONTROL=1: the link is never down."""
 
 import asyncio
