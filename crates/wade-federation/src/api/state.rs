@@ -180,8 +180,10 @@ pub(super) fn state_before(view: &View, event: EventIndex) -> Result<FullState> 
     if view.status().state.is_partial() {
         return Err(Error::PartialState.into());
     }
-    let state = view.meta(event)?.state_before().and_then(|state| state.full());
-    Ok(state.ok_or_else(unknown_state)?)
+    match view.meta(event)?.state_before().and_then(|state| state.full()) {
+        Some(state) => Ok(state),
+        None => Ok(view.state_before_join_parent(event)?.ok_or_else(unknown_state)?),
+    }
 }
 
 fn unknown_state() -> MatrixError {

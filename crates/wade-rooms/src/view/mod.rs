@@ -7,6 +7,7 @@ mod erased;
 mod excerpts;
 mod heads;
 mod history;
+mod join_parents;
 mod join_state;
 mod latest_rows;
 mod lost_settings;

@@ -7,7 +7,7 @@ use std::{
 
 use ruma::{EventId, OwnedServerName, ServerName, UserId};
 use serde::{Deserialize, Serialize};
-use wade_graph::{Draft, Event, EventIndex, Graph, Pdu, Slot, State, Verified};
+use wade_graph::{Body, Draft, Event, EventIndex, Graph, Pdu, Slot, State, Verified};
 use wade_store::{
     Batch,
     rooms::{LogIndex, Provenance},
@@ -228,7 +228,22 @@ impl Engine {
         let join = self.buffer.event(first.event)?;
         // Whatever has replaced it was pushed, and leads to it.
         if self.current.state().get(&self.buffer, Slot::member(join.sender()))? == join.entry() {
+            self.push_residents_parents_of(&join)?;
             self.push_out(&join)?;
+        }
+        Ok(())
+    }
+
+    /// Nobody can place the `join` without them, and the silent resident may have told nobody else. A plain
+    /// server would keep a blank copy for good.
+    fn push_residents_parents_of(&mut self, join: &Event) -> Result<()> {
+        for id in join.prev_events() {
+            if let Some((index, Body::Intact)) = self.buffer.find_copy(id)?
+                && let parent = self.buffer.event(index)?
+                && parent.author() == self.join.via.first().map(|it| &**it)
+            {
+                self.push_out(&parent)?;
+            }
         }
         Ok(())
     }

@@ -13,6 +13,7 @@ mod keys;
 mod leaving;
 mod left_out_branches;
 mod lies;
+mod lost_residents;
 mod lost_settings;
 mod missed_redactions;
 mod old_rooms;
