@@ -80,7 +80,8 @@ async fn a_plain_member_gets_no_blank_copy_of_a_message_whose_content_is_still_s
 
     let answer = ask(&sought).await;
     let is_whole = answer.body["pdus"][0]["content"]["body"] == "Sought";
-    assert!(answer.status == 503 || is_whole, "{}", answer.body);
+    let is_put_off = answer.body["errcode"] == "ORG.MATRIX.MSC3895_UNABLE_DUE_TO_PARTIAL_STATE";
+    assert!(is_put_off || is_whole, "{}", answer.body);
 }
 
 #[tokio::test]

@@ -58,7 +58,8 @@ async fn the_state_before_a_joins_sole_parent_is_told_if_that_changes_no_state()
         bob.join(&room, hub.name()).await;
         converge(&bob, &ada, &room).await;
         let is_held = async || {
-            bob.get(&format!("/rooms/{room}/messages?dir=b&limit=2")).await;
+            // The scroll fetches the parent, and may then fail for want of older events.
+            let _ = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=2")).await;
             let request = get_event::Request::new(parent.parse().unwrap());
             (plain.ask(newcomer.name(), request).await.status == 200).then_some(())
         };
