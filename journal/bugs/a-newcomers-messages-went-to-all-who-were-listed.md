@@ -19,4 +19,9 @@ The witnesses were asked at once when our user spoke, and afterwards the outbox 
 **What stays.** It showed two races, which are fixed. Delivery kept an event's state for a second, and so could judge by one that a witness had just corrected.
 And a transaction that was under way undid a going back (`what_was_withheld_from_a_transaction_that_is_still_under_way_is_sent_after_it`).
 
+**Fixed in part.** A Wade witness is asked for its list of servers just after the join. A listed server that it leaves out is given nothing while our state is partial, and [is still owed it](../what-was-withheld-is-still-owed.md) if full state has it.
+So the others are heard at once, and nothing is lost (`a_server_that_a_witness_does_not_list_is_sent_our_messages_only_if_full_state_has_it`). A witness that lies can delay our messages until the resync ends, but not to the resident.
+
+It does not cover a message that is sent before that list has come, a room without a Wade witness, or a join that loses afterwards. To ask again and again would cost each newcomer of a storm 53 kB for each witness and time.
+
 **The test.** `a_server_whose_leave_the_resident_hid_is_not_given_our_own_users_messages` is expected to fail.

@@ -104,6 +104,16 @@ impl Room {
         self.writer.call(move |engine| engine.add_listed_servers(&witness, &servers)).await
     }
 
+    /// Takes the word of such a witness that the listed `servers` are not in the room. It may be behind or
+    /// lying, so they are only kept waiting for full state.
+    pub async fn doubt_listed_servers(
+        &self,
+        witness: OwnedServerName,
+        servers: Vec<OwnedServerName>,
+    ) -> Result<()> {
+        self.writer.call(move |engine| engine.doubt_listed_servers(&witness, &servers)).await
+    }
+
     /// Takes the resident's word that the stored `event` is the membership of `user`, or that they have none, so that our
     /// own events know what to cite. It does nothing if they have one to cite already, as under full state.
     pub async fn confirm_member(

@@ -1,9 +1,10 @@
 //! Checking the resident's list of the room's servers with the witnesses.
 //!
 //! Until the state is full, our users' events go only to the servers on that list. A resident that
-//! leaves one out, or has not heard of it, would keep it from hearing them for minutes.
+//! leaves one out, or has not heard of it, would keep it from hearing them for minutes. One that lists a
+//! server which is out would have them go there.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures_util::future::join_all;
 use ruma::OwnedServerName;
@@ -39,13 +40,23 @@ async fn add_servers_of(
     clients: &PeerClients,
     room: &Room,
 ) -> Result<()> {
-    let request = Request::new(room.id().to_owned());
+    // The witness cannot know of those that come while its answer is on its way.
+    let (request, asked_about) = (Request::new(room.id().to_owned()), room.status().destinations);
     let answer = clients.transport.send_within(witness, request, LIMITS).await;
     let listed = answer.map_err(Failure::at(witness))?.servers.into_iter().take(MAX_SERVERS);
-    let status = room.status();
+    let (listed, status) = (BTreeSet::from_iter(listed), room.status());
+    let is_whole = listed.len() < MAX_SERVERS;
+    let dropped =
+        asked_about.servers().filter(|&it| is_whole && it != witness && !listed.contains(it));
+    let dropped = Vec::from_iter(dropped.cloned());
+    if !dropped.is_empty() {
+        let count = dropped.len();
+        room.doubt_listed_servers(witness.clone(), dropped).await?;
+        tracing::info!(room = %room.id(), %witness, count, "a witness knows fewer servers");
+    }
     let is_new =
         |server: &OwnedServerName| *server != status.us && !status.destinations.contains(server);
-    let new = Vec::from_iter(listed.filter(is_new));
+    let new = Vec::from_iter(listed.into_iter().filter(is_new));
     if !new.is_empty() {
         let count = new.len();
         room.add_listed_servers(witness.clone(), new).await?;

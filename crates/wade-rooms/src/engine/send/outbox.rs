@@ -32,6 +32,11 @@ pub(crate) fn entry_index_field(server: &ServerName) -> String {
     format!("events before the entry of {server}")
 }
 
+/// The field with the last participation in which a witness's list of the room's servers lacked `server`.
+pub(crate) fn unlisted_field(server: &ServerName) -> String {
+    format!("participation whose witness lacked {server}")
+}
+
 pub(crate) struct Outbox {
     extent: Saved<Extent>,
     /// Each server's entry is written when it changes.
@@ -200,13 +205,7 @@ impl Engine {
         witness: &ServerName,
         servers: &[OwnedServerName],
     ) -> Result<()> {
-        // Anybody can be named in a join's `via`, and a listed server may read the room. A member
-        // could as well pass the events on itself.
-        let known = self.state().known_on(&self.buffer, witness)?;
-        let is_member = self.outbox.destinations.contains(witness)
-            && self.announced.acl().allows(witness)
-            && (known.entries == 0 || known.joined > 0);
-        if self.join.is_partial() && is_member {
+        if self.takes_list_of(witness)? {
             for server in servers {
                 // The witness may be behind us. A server that has truly come back is added at full state.
                 if !self.outbox.destinations.contains(server)
@@ -219,6 +218,33 @@ impl Engine {
             }
         }
         Ok(())
+    }
+
+    /// See [`crate::Room::doubt_listed_servers`].
+    pub(crate) fn doubt_listed_servers(
+        &mut self,
+        witness: &ServerName,
+        servers: &[OwnedServerName],
+    ) -> Result<()> {
+        if self.takes_list_of(witness)? {
+            let (room, participation) = (self.buffer.cache.number, self.log.participation());
+            // The resident has our join, and must tell us the state.
+            let resident = self.join.resync().map(|it| it.resident.clone());
+            for server in servers.iter().filter(|&it| Some(it) != resident.as_ref()) {
+                self.buffer.batch.set_room_field(room, &unlisted_field(server), &participation);
+            }
+        }
+        Ok(())
+    }
+
+    /// Anybody can be named in a join's `via`, and a listed server may read the room. A member
+    /// could as well pass the events on itself.
+    fn takes_list_of(&mut self, witness: &ServerName) -> Result<bool> {
+        let known = self.state().known_on(&self.buffer, witness)?;
+        Ok(self.join.is_partial()
+            && self.outbox.destinations.contains(witness)
+            && self.announced.acl().allows(witness)
+            && (known.entries == 0 || known.joined > 0))
     }
 
     /// Whether anybody may join, both by the current state and by the last that was confirmed.

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Access, Result, View,
-    engine::{entry_index_field, is_dummy},
+    engine::{entry_index_field, is_dummy, unlisted_field},
     restrictions::{MOST_EXAMINED, Unsettled},
 };
 
@@ -159,7 +159,7 @@ impl View {
         event: &Event,
         basis: &Basis,
     ) -> Result<Share> {
-        if self.seems_out_by(server, event, basis)? {
+        if self.seems_out_by(server, event, basis)? || self.is_unlisted_by_a_witness(server)? {
             return Ok(Share::Undecided);
         }
         let all_or = |is_allowed, otherwise| if is_allowed { Share::All } else { otherwise };
@@ -207,6 +207,13 @@ impl View {
             Before::Unknown if !basis.meta.fails_auth_events => Share::Undecided,
             Before::Unknown => Share::Redacted,
         })
+    }
+
+    /// Whether only the resident's list has `server`, and our state is too partial to tell who is right.
+    fn is_unlisted_by_a_witness(&self, server: &ServerName) -> Result<bool> {
+        Ok(self.status.state.is_partial()
+            && self.store().room_field(self.number(), &unlisted_field(server))?
+                == Some(self.status.log_end.participation()))
     }
 
     /// Whether `event` has redacted what `server` may hold whole, and a stripped copy would not say what.

@@ -4,7 +4,7 @@
 use serde_json::{Value, json};
 
 use super::{Pen, converge, pdu, promote, public_room, push};
-use crate::harness::{Gate, Puppet, Server, Speaks, User, World};
+use crate::harness::{Gate, Puppet, Server, Speaks, User, World, eventually};
 
 struct Scene {
     world: World,
@@ -118,4 +118,47 @@ async fn a_message_that_waits_for_a_witness_is_sent_once_that_has_answered() {
     witnesses_gate.release();
 
     peer.hears(saying("Hello")).await;
+}
+
+#[tokio::test]
+async fn a_server_that_a_witness_does_not_list_is_sent_our_messages_only_if_full_state_has_it() {
+    let scene = Scene::new().await;
+    let Scene { world, hub, room, ada, bob, .. } = &scene;
+    let (member, banned, other) =
+        tokio::join!(Puppet::new(world), Puppet::new(world), Puppet::new(world));
+    for puppet in [&member, &banned, &other] {
+        puppet.join(room, hub.name()).await;
+    }
+    ada.post(&format!("/rooms/{room}/ban"), json!({ "user_id": banned.user() })).await.ok();
+    let (_witness, witnesses_gate) = scene.witness().await;
+    for _ in 0..12 {
+        ada.say(room, "Time passes").await;
+    }
+    let [hidden, overlooked] = [&banned, &member].map(|it| json!(it.name()));
+    scene.gate.falsify("/send_join/", move |answer| {
+        answer["servers_in_room"].as_array_mut().unwrap().push(hidden.clone());
+    });
+    // The witness also names a new server, which shows when its list has been taken.
+    let late = Puppet::new(world).await;
+    let named = json!(late.name());
+    witnesses_gate.falsify(".servers/", move |answer| {
+        let servers = answer["servers"].as_array_mut().unwrap();
+        servers.retain(|it| *it != overlooked);
+        servers.push(named.clone());
+    });
+    witnesses_gate.hold("/state");
+    scene.join_partially().await;
+    let is_listed = async || {
+        bob.say(room, "Anybody there?").await;
+        (!late.pushed().is_empty()).then_some(())
+    };
+    eventually("the witness's list is taken", is_listed).await;
+
+    bob.say(room, "A secret").await;
+    other.hears(saying("A secret")).await;
+    witnesses_gate.release();
+    scene.gate.release();
+
+    member.hears(saying("A secret")).await;
+    assert!(banned.pushers_of(saying("A secret")).is_empty());
 }
