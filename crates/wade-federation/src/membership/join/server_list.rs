@@ -6,12 +6,15 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use futures_util::future::join_all;
+use futures_util::{StreamExt, future, stream::FuturesUnordered};
 use ruma::OwnedServerName;
 use wade_keys::Witnesses;
 use wade_limits::sizes;
 use wade_net::Limits;
-use wade_protocol::servers::{MAX_SERVERS, Request};
+use wade_protocol::{
+    Extension,
+    servers::{MAX_SERVERS, Request},
+};
 use wade_resync::{
     failure::{Failure, Result},
     peer_client::PeerClients,
@@ -26,13 +29,20 @@ const LIMITS: Limits =
 /// Only Wade witnesses are asked, since a plain one could answer only with the whole state.
 pub(super) async fn complete(clients: PeerClients, room: Room, resident: OwnedServerName) {
     let Ok(witnesses) = Witnesses::named_in(&room).await else { return };
-    let ask = async |witness| {
-        if let Err(failure) = add_servers_of(witness, &clients, &room).await {
+    let others = || witnesses.all().filter(|&witness| *witness != resident);
+    // Only its keys say whether a server speaks Wade, and the resident chooses whose the join has needed.
+    clients.keys.meet(others());
+    let if_wade = async |witness: OwnedServerName| {
+        clients.keys.answer_of(&witness).await;
+        clients.keys.shares(&witness, Extension::StateDigests).then_some(witness)
+    };
+    let ask = async |witness: OwnedServerName| {
+        if let Err(failure) = add_servers_of(&witness, &clients, &room).await {
             tracing::debug!(room = %room.id(), "a witness did not list the servers: {failure}");
         }
     };
-    join_all(witnesses.with_digests(&clients.keys, &resident).into_iter().take(ASKED).map(ask))
-        .await;
+    let met = FuturesUnordered::from_iter(others().cloned().map(if_wade));
+    met.filter_map(future::ready).take(ASKED).for_each_concurrent(None, ask).await;
 }
 
 async fn add_servers_of(
