@@ -36,6 +36,9 @@ A batch supplies each state as it is assembled. The requested one goes last, bec
 |---|---|---|---|
 | `9ad26035` | 1 | after the stall | 126 s |
 | the parents first, with debug logging | 1 | 25 s | 67 s |
+| and the oldest searches first in a batch | 1, 2, 3 | not logged | 27, 27 and 26 s |
+
+The seeds were chosen beforehand, and the last three runs kept every promise. The first two also read nothing for 5 s once. About 22 s are the snapshot on that uplink.
 
 ## What failed
 
