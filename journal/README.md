@@ -27,6 +27,8 @@ is the machine's load average.
 - [Expiry makes a server a later joiner](retention.md)
 - [A backlog does not expire until its plain peer has stored it](backlogs-under-retention.md)
 - [After an old or empty disk](lost-disks.md)
+- [Without its ledger, a restore ends all sessions and closes registration](a-restore-without-its-ledger.md)
+- [A purged room of an old SQLite file is closed, and lost removals are made again](closed-rooms.md)
 - [The caveats in the operator's pages](operators-caveats.md)
 - [A resident is brought up to date before a rejoin](rejoining.md)
 - [A room is imported with Synapse's verdicts and states](importing-synapse.md)
@@ -42,12 +44,14 @@ is the machine's load average.
 - [Ancestry is walked, and the walk may say "unknown"](walking-ancestry.md)
 - [What was hidden or redacted stays so](what-was-hidden-stays-so.md)
 - [Events decide who is in the room](who-is-in-the-room.md)
+- [Every invite and knock that our state lacks is asked about](asking-about-invites.md)
 - [A costly resolution runs in the background](resolving-in-the-background.md)
 - [A deep fork is read once, and whoever causes a resolution pays for it](merging-deep-forks.md)
 - [Messages do not wait long for a state](showing-messages-early.md)
 - [A message that crosses its sender's mute stays hidden](messages-that-cross-a-mute.md)
 - [Nobody waits for a third server](never-kept-waiting.md)
 - [`/messages` has no event before its ancestors](the-order-of-history.md)
+- [A timeline has no message after one that is known to follow it](the-order-of-a-timeline.md)
 - [A newcomer's first screen of history](the-first-screen.md)
 - [Backfilled events are authorized by their own states where those are cheap, and otherwise by the state at our join](authorizing-history.md)
 - [An old event is fetched by its ID, and gets no row](old-events-by-id.md)
@@ -64,6 +68,8 @@ is the machine's load average.
 
 - [The keys of dead servers](keys-of-dead-servers.md)
 - [Witnesses are never counted](whose-word-counts-for-a-key.md)
+- [A second-hand key gives no power](second-hand-keys.md)
+- [A state that a witness disputes is flagged, and the history decides](disputed-states.md)
 - [Of two pasts, the first stands](two-pasts.md)
 - [One way in for a peer's events](one-way-in.md)
 - [One way out for events](one-way-out.md)
@@ -103,6 +109,7 @@ is the machine's load average.
 ## Clients
 
 - [An application service has a cursor, and sees what a sync timeline sees](appservices.md)
+- [A bridge that is left out keeps its backlog, and a restore repeats nothing to it](a-bridge-that-is-left-out.md)
 - [A sync asks one index what has changed](the-index-of-changes.md)
 - [Unread counts are worked out when a user looks](unread-counts.md)
 - [The index files mentions](old-mentions.md)

@@ -10,6 +10,12 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use wade_store::{
+    Store,
+    rooms::{RoomNumber, SpoolKey},
+};
+
+use crate::Result;
 
 /// A server that keeps up takes this many events in a tenth of the time.
 const LARGE_BATCH: u64 = 50;
@@ -56,6 +62,12 @@ impl Lag {
     /// Until when the room counts as behind, if it does.
     pub fn lasts_until(&self) -> Option<Instant> {
         self.at(Instant::now()).map(|behind| behind.end)
+    }
+
+    /// Whether the `room` is behind, or has events that wait on disk.
+    pub fn has_backlog(&self, store: &Store, room: RoomNumber) -> Result<bool> {
+        let spooled = || store.spooled(room, SpoolKey::default(), u64::MAX, 1);
+        Ok(self.lasts_until().is_some() || !spooled()?.is_empty())
     }
 
     /// Whether the room is behind, and not for longer than one backlog would explain.

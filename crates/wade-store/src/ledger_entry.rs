@@ -24,6 +24,8 @@ pub(crate) enum Entry {
     LoggedIn(OwnedUserId, OwnedDeviceId),
     Refreshed(OwnedUserId, OwnedDeviceId),
     LoggedOut(OwnedUserId, OwnedDeviceId),
+    /// The device stays, with its keys.
+    SessionRevoked(OwnedUserId, OwnedDeviceId),
     /// With the device that was spared.
     LoggedOutEverywhere(OwnedUserId, Option<OwnedDeviceId>),
     Admin(OwnedUserId, bool),
@@ -40,6 +42,8 @@ pub(crate) enum Entry {
     TokenUsed(Digest, u64),
     TokenRemoved(Digest),
     AdminTokenSpent([u8; 32]),
+    /// Because an earlier ledger was lost.
+    RegistrationClosed(bool),
     /// With the admin, unless the block was lifted.
     RoomBlocked(OwnedRoomId, Option<OwnedUserId>),
     Quarantined(OwnedServerName, String, bool),
@@ -54,11 +58,13 @@ pub(crate) enum Entry {
     /// An invite, a knock or the end of either, with the JSON of its `Outside`.
     Outside(OwnedUserId, OwnedRoomId, Membership, OwnedEventId, String),
     Peer(OwnedRoomId, OwnedServerName),
+    /// A type and a state key that one of our users has added to the state.
+    NewSlot(OwnedRoomId, String, String),
     RoomPurged(OwnedRoomId),
-    /// By one of our users.
-    Redacted(OwnedRoomId, OwnedEventId),
-    /// How far a device has had its messages: a position in each of the last few runs, the latest
-    /// first, and the number of the first message that it has not had.
+    /// By one of our users, whom earlier builds did not name.
+    Redacted(OwnedRoomId, OwnedEventId, #[serde(default)] Option<OwnedUserId>),
+    /// How far a device has had its messages: a run with a position in it, and the number of the first
+    /// message that it has not had. Earlier builds added the runs before that one.
     Received(OwnedUserId, OwnedDeviceId, Vec<(u64, u64)>, Option<u64>),
 }
 
@@ -68,9 +74,9 @@ impl Entry {
         Some(match self {
             Self::Created(user) => creation_of(user),
             Self::PasswordHash(user, _) => format!("password {user}"),
-            Self::LoggedIn(user, device) | Self::LoggedOut(user, device) => {
-                session_of(user, device)
-            }
+            Self::LoggedIn(user, device)
+            | Self::LoggedOut(user, device)
+            | Self::SessionRevoked(user, device) => session_of(user, device),
             Self::Refreshed(user, device) => format!("refresh {user} {device}"),
             Self::LoggedOutEverywhere(user, _) => format!("sessions {user}"),
             Self::Admin(user, _) => format!("admin {user}"),
@@ -86,6 +92,7 @@ impl Entry {
             }
             Self::TokenUsed(Digest(token), _) => format!("uses {token}"),
             Self::AdminTokenSpent(hash) => format!("spent {}", hex::encode(hash)),
+            Self::RegistrationClosed(_) => "registration".to_owned(),
             Self::RoomBlocked(room, _) => format!("block {room}"),
             Self::Quarantined(server, id, _) => format!("quarantine {server} {id}"),
             Self::UploadDeleted(_, id) => format!("upload {id}"),
@@ -99,8 +106,9 @@ impl Entry {
             Self::Membership(.., None) => return None,
             Self::Received(..) => return None,
             Self::Peer(room, peer) => format!("peer {room} {peer}"),
+            Self::NewSlot(room, kind, key) => format!("slot {room} {kind:?} {key}"),
             Self::RoomPurged(room) => format!("purge {room}"),
-            Self::Redacted(_, event) => format!("redaction {event}"),
+            Self::Redacted(_, event, _) => format!("redaction {event}"),
         })
     }
 

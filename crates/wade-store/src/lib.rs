@@ -48,6 +48,7 @@ mod owed_receipts;
 mod parallel;
 pub mod parked;
 pub mod postgres;
+mod precautions;
 mod profile_fields;
 mod published_rooms;
 mod pushed_backlogs;
@@ -80,8 +81,9 @@ pub use self::{
     database::{Database, Succession, Transaction},
     delivery::Cursors,
     error::{Error, Result},
-    lost_entries::{LostExit, LostJoin, LostRemovals},
+    lost_entries::{BridgedEvent, LostExit, LostJoin, LostRedaction, LostRemovals},
     numbers::StreamPosition,
+    precautions::Precaution,
     runs::{Loss, Moment},
     sqlite::{Sqlite, SqliteFile, read_slowly_on_this_thread},
     store::Store,

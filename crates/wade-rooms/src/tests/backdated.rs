@@ -389,7 +389,6 @@ fn a_true_message_beside_the_ban_and_our_join_is_shown() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a lost ancestor lets backdated messages in")]
 fn a_banned_users_backdated_messages_stay_hidden_though_an_ancestor_of_our_join_is_lost() {
     let Story { model, mut server, backdated, .. } = story();
     backdated.iter().for_each(|id| server.push(&model, id));
@@ -399,10 +398,36 @@ fn a_banned_users_backdated_messages_stay_hidden_though_an_ancestor_of_our_join_
     server.engine.pass_lost_history(1).unwrap();
     scroll_back(&mut server, &model, 0);
 
-    assert!(
-        count_shown(&server, &backdated) == 0,
-        "known issue: a lost ancestor lets backdated messages in"
-    );
+    assert!(count_shown(&server, &backdated) == 0, "a lost ancestor lets backdated messages in");
+}
+
+/// There are more of them than are looked up whenever the state changes.
+#[test]
+fn the_held_back_messages_of_300_banned_users_are_all_shown_once_those_are_back() {
+    let mut model = room();
+    let users = Vec::from_iter((0..300).map(|number| format!("@user{number}:far")));
+    users.iter().for_each(|user| _ = model.add(member(user, user, "join")));
+    let fork = model.heads();
+    users.iter().for_each(|user| _ = model.add(member(FOUNDER, user, "ban")));
+    let trunk = model.heads();
+    let said =
+        Vec::from_iter(users.iter().map(|it| model.add_after(message(it, "Hi"), &fork, &[])));
+    let mut server = joined(&mut model, &trunk);
+    let join = [model.order.last().unwrap().clone()];
+    said.iter().for_each(|id| server.push(&model, id));
+    server.resync(&model);
+    scroll_back(&mut server, &model, 0);
+    assert_eq!(count_shown(&server, &said), 0);
+
+    let mut last = join;
+    for user in &users {
+        for draft in [member(FOUNDER, user, "leave"), member(user, user, "join")] {
+            last = [model.add_after(draft, &last, &[])];
+            server.push(&model, &last[0]);
+        }
+    }
+
+    assert_eq!(count_shown(&server, &said), 300);
 }
 
 #[test]

@@ -132,11 +132,6 @@ impl Gap {
             < MOST_UNASKED
     }
 
-    /// Whether it still lacks a known ancestor of our join.
-    pub(super) fn lacks_an_ancestor(&self) -> bool {
-        self.ancestry.includes_any(&self.frontier)
-    }
-
     fn branch(&self, id: OwnedEventId) -> Branch {
         Branch::V1 { is_ancestor: self.ancestry.includes_any(std::slice::from_ref(&id)), id }
     }
@@ -438,7 +433,7 @@ impl Engine {
                 }
                 let in_force = levels.pass(&self.buffer, &event)?;
                 if self.claims_power_to_redact(&event)? {
-                    self.weigh_old_redaction(&event, in_force)?;
+                    self.weigh_redaction(&event, in_force)?;
                 }
                 if !gap.ancestry.includes(&event) {
                     self.note_old(&event)?;
@@ -465,7 +460,7 @@ impl Engine {
                     self.prepend(&mut gap, &event, display, state)?;
                     outcome.added += 1;
                     if is_shown && self.is_owed_unasked(&gap, &event) {
-                        self.gap_notices.owe(self.log.end());
+                        self.gap_notices.owe(gap.oldest);
                     }
                 }
                 if gap.ancestry.includes(&event) {
