@@ -32,6 +32,9 @@ Under full state, the state before a sole parent that is a message is the one be
 **Fewer joins are lost.** When the resident falls silent we push our join ourselves. Now the parents that the resident made go ahead of it, since it may have told nobody else (`a_join_whose_resident_is_silent_is_pushed_behind_its_parent`).
 Other servers push their own, and twenty parents for each of 2,400 peers would be too many.
 
+At first we did so under full state too, and `a_server_that_joined_later_shows_what_the_resident_left_out_if_nobody_else_can` failed. The later server took the pushed parent for news, got the state there from us, and then confirmed
+the resident's lie to us. So the parents are pushed only under partial state, when we tell no states. Under full state a peer that lacks one can ask us for it.
+
 ## What failed
 
 To keep the user in, we tried to give the denying member a further join on its own heads, and to use

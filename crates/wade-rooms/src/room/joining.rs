@@ -130,8 +130,8 @@ impl Room {
         self.writer.call(move |engine| engine.confirm_member(&user, event.as_deref())).await
     }
 
-    /// Pushes the join that began our participation to the room's servers, behind those of its parents
-    /// that the resident made. That is otherwise left to the resident.
+    /// Pushes the join that began our participation to the room's servers, which is otherwise left
+    /// to its resident. Under partial state those of its parents that the resident made go first.
     pub async fn push_own_join(&self) -> Result<()> {
         self.writer.call(Engine::push_own_join).await
     }

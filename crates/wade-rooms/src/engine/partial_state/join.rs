@@ -227,7 +227,10 @@ impl Engine {
         let join = self.buffer.event(first.event)?;
         // Whatever has replaced it was pushed, and leads to it.
         if self.current.state().get(&self.buffer, Slot::member(join.sender()))? == join.entry() {
-            self.push_residents_parents_of(&join)?;
+            // Otherwise a later server would take our word for the states there, and then confirm it to us.
+            if self.join.is_partial() {
+                self.push_residents_parents_of(&join)?;
+            }
             self.push_out(&join)?;
         }
         Ok(())
