@@ -5,6 +5,7 @@
 //! ourselves: the [relay](crate::gossip) reaches the Wade servers, and others [`carry`] to the rest.
 //! EDUs share each peer's turns and back-off with events, and wait in their own [`EduQueue`].
 
+mod backlogs;
 mod delegates;
 mod doubts;
 mod fallback;
@@ -12,9 +13,9 @@ mod link;
 mod links;
 mod load;
 mod machine;
+mod missed;
 mod outbox;
 mod pace;
-mod receipts;
 mod refused;
 mod report;
 mod sender;
@@ -22,9 +23,9 @@ mod stretches;
 mod suspects;
 #[cfg(test)]
 mod tests;
+mod withheld;
 
 use std::{
-    collections::HashMap,
     num::NonZero,
     sync::Arc,
     thread,
@@ -39,20 +40,21 @@ use tokio::{
     time,
 };
 use wade_edus::EduQueue;
-use wade_graph::RoomState;
 use wade_net::Transport;
 use wade_resync::cross_check::digests::Digests;
-use wade_rooms::{OutboxIndex, Room, Rooms, Status};
+use wade_rooms::{OutboxIndex, Rooms, Status};
 use wade_store::{Batch, Store};
 use wade_tasks::{spawn, spawn_service};
 
 use self::{
+    backlogs::Backlogs,
     delegates::Delegates,
     link::Outcome,
     links::Intervals,
     machine::{Effect, Input, Machine},
     outbox::{DelegatedRange, News},
     sender::Sender,
+    withheld::Certainty,
 };
 pub use self::{
     delegates::{DelegateService, Job, Unfit},
@@ -64,7 +66,10 @@ const MAX_INPUTS: usize = 1024;
 
 /// A handle on the delivery that runs in the background.
 #[derive(Clone)]
-pub struct Delivery(mpsc::Sender<Input>);
+pub struct Delivery {
+    inputs: mpsc::Sender<Input>,
+    backlogs: Backlogs,
+}
 
 pub struct Parts {
     pub us: OwnedServerName,
@@ -89,9 +94,10 @@ impl Delivery {
             parts;
         let cursors = store.read(Store::delivery_cursors).await?;
         let (inputs, incoming) = mpsc::channel(MAX_INPUTS);
-        let delivery = Self(inputs.clone());
-        transport.on_answer(move |peer| delivery.heard_from(peer));
-        let delegates = Delegates::new(us.clone(), rosters, transport.clone(), inputs.clone());
+        let signs_of_life = inputs.clone();
+        transport.on_answer(move |peer| report_alive(&signs_of_life, peer));
+        let delegates =
+            Delegates::new(us.clone(), rosters.clone(), transport.clone(), inputs.clone());
         spawn_service(
             "new events to deliver",
             follow(
@@ -112,14 +118,13 @@ impl Delivery {
             store.clone(),
             rooms.clone(),
             transport.clone(),
-            digests,
-            edus.clone(),
+            (digests, rosters),
+            edus,
+            inputs.clone(),
         ));
-        spawn_service(
-            "missed receipts",
-            receipts::send_missed(sender.clone(), store.clone(), edus),
-        );
+        spawn_service("missed receipts and presence", missed::send(sender.clone()));
         spawn_service("refused events and EDUs", refused::retry(sender.clone(), refusing));
+        let backlogs = Backlogs::new(sender.clone());
         let driver = Driver {
             machine: Machine::new(us.clone(), cursors, intervals(), Instant::now()),
             sender,
@@ -133,28 +138,34 @@ impl Delivery {
             transport,
         };
         spawn_service("delivery", driver.run(incoming));
-        Ok((Self(inputs), DelegateService::new(delegates, inbox)))
+        Ok((Self { inputs, backlogs }, DelegateService::new(delegates, inbox)))
     }
 
     /// It costs time in proportion to the servers of all rooms.
     pub async fn report(&self) -> PeerReports {
         let (reply, report) = oneshot::channel();
-        self.0.send(Input::Report(reply)).await.ok();
+        self.inputs.send(Input::Report(reply)).await.ok();
         report.await.unwrap_or_default()
     }
 
-    /// Nothing before this in the room's outbox is owed to anybody.
-    pub async fn first_undelivered(&self, room: &RoomId) -> OutboxIndex {
+    /// Nothing before this in the room's outbox is owed to anybody. Asking has plain peers' backlogs confirmed.
+    pub async fn first_undelivered(&self, room: &RoomId) -> wade_rooms::Result<OutboxIndex> {
         let (reply, first) = oneshot::channel();
-        self.0.send(Input::FirstUndelivered(room.to_owned(), reply)).await.ok();
-        first.await.unwrap_or_default()
+        self.inputs.send(Input::FirstUndelivered(room.to_owned(), reply)).await.ok();
+        let first = first.await.unwrap_or_default();
+        // In this order, since a backlog is noted before the cursor passes it.
+        Ok(self.backlogs.first_unconfirmed(room).await?.map_or(first, |it| it.min(first)))
     }
 
     /// Ends any rest that `peer` has earned by failing.
     pub fn heard_from(&self, peer: &ServerName) {
-        // When delivery is this busy, the peer's next request will do.
-        self.0.try_send(Input::Alive(peer.to_owned())).ok();
+        report_alive(&self.inputs, peer);
     }
+}
+
+fn report_alive(inputs: &mpsc::Sender<Input>, peer: &ServerName) {
+    // When delivery is this busy, the peer's next request will do.
+    inputs.try_send(Input::Alive(peer.to_owned())).ok();
 }
 
 /// Rates at which delivery takes about half of the processors, and leaves the rest to users.
@@ -174,20 +185,16 @@ async fn follow(
     push_to_all_up_to: usize,
     inputs: mpsc::Sender<Input>,
 ) {
-    let mut partial_states = HashMap::new();
     loop {
         for room in rooms.awaiting_delivery().await {
             let status = room.status();
-            if status.state.is_partial() {
-                partial_states.insert(room.id().to_owned(), status.state);
-            } else if let Some(partial) = partial_states.remove(room.id()) {
-                spawn(send_what_was_withheld(room.clone(), partial, inputs.clone()));
-            }
+            let certainty = Certainty::of(&status);
             let (route, carriage) =
                 (gossip.route(&room, push_to_all_up_to), delegates.carriage(&room, &status));
             let Status { outbox_end: end, log_end, destinations, state, .. } = status;
             let may_push_to_all = destinations.servers().nth(push_to_all_up_to).is_none();
-            let news = News { end, log_end, destinations, route, carriage, may_push_to_all };
+            let news =
+                News { end, log_end, destinations, certainty, route, carriage, may_push_to_all };
             // A newcomer's first words cannot wait even for the fallback, since the join has taken
             // much of their time (journal/never-kept-waiting.md).
             let news =
@@ -197,13 +204,6 @@ async fn follow(
             }
         }
     }
-}
-
-/// The `room` has turned full. If we stop before this is done, repair makes up for it.
-async fn send_what_was_withheld(room: Room, partial: RoomState, inputs: mpsc::Sender<Input>) {
-    let peers = room.read(move |view| view.wrongly_taken_for_out(partial)).await;
-    let (id, from) = (room.id().to_owned(), room.status().outbox_floor);
-    inputs.send(Input::Withheld(id, peers.unwrap_or_default(), from)).await.ok();
 }
 
 async fn follow_edus(edus: EduQueue, inputs: mpsc::Sender<Input>) {

@@ -8,6 +8,7 @@ mod excerpts;
 mod heads;
 mod history;
 mod imported_scrolls;
+mod join_parents;
 mod join_state;
 mod latest_rows;
 mod lost_settings;
