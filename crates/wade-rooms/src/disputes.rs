@@ -10,7 +10,7 @@ use std::{
 
 use ruma::{OwnedServerName, ServerName, UserId};
 use serde::{Deserialize, Serialize};
-use wade_graph::{EventIndex, Slot};
+use wade_graph::{Change, EventIndex, Graph, Slot};
 
 /// Where one witness stands on one told state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,4 +105,21 @@ impl Disputes {
         self.forget_bans_if_over();
         Arc::make_mut(&mut self.settled).remove(&event);
     }
+}
+
+/// From which depth the history must be replayed to decide on all `changes` between two states. In each
+/// slot that is from the later entry, since the earlier one stays unless that replaces it.
+pub(crate) fn depth_to_decide<'a, G: Graph>(
+    graph: &G,
+    changes: impl IntoIterator<Item = &'a Change>,
+) -> Result<Option<u64>, G::Error> {
+    let mut depths = BTreeSet::new();
+    for change in changes {
+        let mut later = 0;
+        for entry in change.old.iter().chain(&change.new) {
+            later = graph.event(entry.event)?.depth().max(later);
+        }
+        depths.insert(later);
+    }
+    Ok(depths.pop_first())
 }

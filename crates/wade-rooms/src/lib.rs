@@ -24,10 +24,12 @@ mod ancestry;
 mod blocking;
 mod by_server;
 mod cache;
+mod claimed_levels;
 mod copy;
 mod dating;
 mod destinations;
 mod disk_shares;
+mod disputed_past;
 mod disputes;
 mod engine;
 mod error;
@@ -80,13 +82,15 @@ pub use wade_store::rooms::{
 pub use self::tests::play_random_room;
 pub use self::{
     ancestry::{Descent, long_walk::LongWalk},
+    claimed_levels::{Claim, ClaimedLevels, HeardOnLevels},
     copy::{Difference, ListedState, RoomCopy},
     destinations::Destinations,
+    disputed_past::DisputedPast,
     disputes::{Dispute, Disputes},
     engine::{
-        Arrival, Authenticity, Backfilled, Claim, ClaimedLevels, Credence, Gap, Giver,
-        HeardOnLevels, History, JoinTemplate, KeySearch, LostParents, MemberBatch, Members,
-        Placement, Reception, Removal, Replay, Replayed, SendCondition, Stop, is_dummy,
+        Arrival, Authenticity, Backfilled, Credence, Gap, Giver, History, JoinTemplate, KeySearch,
+        LostParents, MemberBatch, Members, Placement, Reception, Removal, Replay, Replayed,
+        SendCondition, Stop, is_dummy,
     },
     error::{Error, PolicyRefusal, Result},
     expiry::Sweep,
@@ -110,9 +114,9 @@ pub use self::{
     tuning::{CROWD, SMALL_STATE},
     unproven::{Unproven, is_own_membership_or_message},
     view::{
-        Access, CommonDescendant, Cut, Disclosed, DisputedPast, Excerpt, GapReach, HeadStatus,
-        HistoryPage, Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp, Missed, Order,
-        Outgoing, Scroll, Shown, StateAccess, StateBehindGap, StateIds, SynapseScroll, View,
-        WalkBack, precheck::Precheck,
+        Access, CommonDescendant, Cut, Disclosed, Excerpt, GapReach, HeadStatus, HistoryPage,
+        Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp, Missed, Order, Outgoing,
+        Scroll, Shown, StateAccess, StateBehindGap, StateIds, SynapseScroll, View, WalkBack,
+        precheck::Precheck,
     },
 };

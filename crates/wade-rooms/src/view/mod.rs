@@ -39,7 +39,7 @@ use wade_store::{
     },
 };
 
-pub(crate) use self::told_states::{disputed_past::depth_to_decide, peer_state::Reconciled};
+pub(crate) use self::told_states::peer_state::Reconciled;
 pub use self::{
     disclosure::{Access, Disclosed, Outgoing, StateAccess},
     excerpts::{Cut, Excerpt, Links},
@@ -50,7 +50,7 @@ pub use self::{
     redaction::Shown,
     told_states::{
         arbiters::StateBehindGap,
-        disputed_past::{DisputedPast, WalkBack},
+        disputed_past::WalkBack,
         peer_state::{Lacking, StateIds},
         standing::MAX_MODERATORS,
         supplied::CommonDescendant,

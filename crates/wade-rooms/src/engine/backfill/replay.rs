@@ -8,7 +8,7 @@ use std::{
 use ruma::OwnedServerName;
 use wade_graph::{EventIndex, FullState, Graph, Prefix, State};
 
-use crate::{DisputedPast, Result, StateEpoch, engine::Engine, view::depth_to_decide};
+use crate::{DisputedPast, Result, StateEpoch, disputes::depth_to_decide, engine::Engine};
 
 /// The progress of one replay. No record names its states, so they last only as long as its epoch.
 pub struct Replay {

@@ -3,31 +3,12 @@
 //! They count as redacted only while their own server says so too, or failing that every witness that answers
 //! (journal/stripped-levels.md).
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
-use ruma::{OwnedServerName, ServerName};
-use serde::{Deserialize, Serialize};
+use ruma::ServerName;
 use wade_graph::{Event, EventIndex, Graph};
 
-use crate::{Result, engine::Engine};
-
-/// The levels on which their own server has yet to be heard.
-pub type ClaimedLevels = Arc<BTreeMap<EventIndex, Claim>>;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Claim {
-    /// The witness whose state has an event that only their redacted form allows. `None` for the resident of our join.
-    pub by: Option<OwnedServerName>,
-    /// Whether the other witnesses have been asked.
-    pub is_weighed: bool,
-}
-
-/// Whose word on a redaction of the levels has been heard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum HeardOnLevels {
-    OwnServer,
-    Witnesses,
-}
+use crate::{Claim, HeardOnLevels, Result, engine::Engine};
 
 impl Engine {
     /// The state of `witness` needs `levels` to be redacted. Without a witness it is our own join that needs it,

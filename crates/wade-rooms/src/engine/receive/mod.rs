@@ -5,7 +5,7 @@ pub(super) mod auth_substitutes;
 pub(super) mod authorize;
 mod below_join;
 pub(super) mod cascade;
-pub(super) mod claimed_levels;
+mod claimed_levels;
 mod doubtful_levels;
 pub(super) mod early_messages;
 mod early_order;

@@ -8,8 +8,10 @@ use wade_graph::{
 };
 use wade_store::rooms::Found;
 
-use super::disputed_past::depth_to_decide;
-use crate::{Result, View, full_state::full, join_boundary::seems_newer, scratch::Scratch};
+use crate::{
+    Result, View, disputes::depth_to_decide, full_state::full, join_boundary::seems_newer,
+    scratch::Scratch,
+};
 
 /// Beyond this many, one `/state` costs less than asking for each event.
 const FEW: usize = 500;
