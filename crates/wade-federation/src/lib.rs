@@ -203,6 +203,7 @@ impl Federation {
         spawn_service("backfills", remote.clone().backfill_unasked());
         spawn_service("sticky events", remote.clone().spread_sticky_events());
         spawn_service("join confirmations", remote.clone().watch_join_confirmations());
+        spawn_service("lost gaps", remote.clone().watch_lost_gaps());
         spawn_service("lost memberships", remote.clone().heed(reminded));
         if store.keeps_a_ledger() {
             remote.recall_lost_joins(reminders.clone()).await;

@@ -13,10 +13,8 @@
 //!
 //! What no witness can settle is settled [`by_history`], if the room is small. If nobody can confirm
 //! the state at our join, or their digests differ, servers that joined later are heard [on the present one](by_present).
-//! Behind a parent that never comes there is no history, and all take the state [of one server](by_arbiter).
 
 pub(crate) mod at_join;
-mod by_arbiter;
 pub(crate) mod by_history;
 mod by_present;
 mod comparison;

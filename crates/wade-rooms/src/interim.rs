@@ -15,6 +15,8 @@ pub enum Interim {
     UncheckedAuthEvent,
     /// A change of state is held up until an earlier state has been told or resolved.
     ChangeWaiting,
+    /// An event counts without a parent that we hold, and that may yet get a state.
+    UnplacedParent,
     /// Nobody serves an event that a witness lists.
     ForgoneEvent,
     /// A state event is held without its content, which is yet to be sought.
@@ -29,6 +31,7 @@ impl Status {
             (Interim::Unsteady, !self.is_steady),
             (Interim::UncheckedAuthEvent, self.checks_auth_events),
             (Interim::ChangeWaiting, self.has_changes_waiting),
+            (Interim::UnplacedParent, self.has_unplaced_parent),
             (Interim::ForgoneEvent, !self.forgone.is_empty()),
             (Interim::StrippedEvent, self.awaits_content()),
         ];

@@ -43,7 +43,6 @@ mod join_boundary;
 mod lag;
 mod latest_rows;
 mod link;
-mod losers;
 mod more_readers;
 mod notifier;
 mod open_room;
@@ -84,7 +83,7 @@ pub use self::{
     destinations::Destinations,
     engine::{
         Arrival, Authenticity, Backfilled, Credence, Gap, Giver, History, JoinTemplate, KeySearch,
-        LostParents, MemberBatch, Members, Placement, Reception, Removal, SendCondition, Stop,
+        MemberBatch, Members, Placement, Reception, Removal, SendCondition, Stop, Unstorable,
         is_dummy,
     },
     error::{Error, PolicyRefusal, Result},
@@ -111,6 +110,6 @@ pub use self::{
     view::{
         Access, CommonDescendant, Cut, Disclosed, Excerpt, GapReach, HeadStatus, HistoryPage,
         Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp, Missed, Order, Outgoing,
-        Scroll, Shown, StateAccess, StateBehindGap, StateIds, View, precheck::Precheck,
+        Scroll, Shown, StateAccess, StateIds, View, precheck::Precheck,
     },
 };

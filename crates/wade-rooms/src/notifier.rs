@@ -21,6 +21,7 @@ pub(crate) struct Notifier {
     pub(crate) device_lists: DirtyRooms,
     pub(crate) backfills: DirtyRooms,
     pub(crate) join_confirmations: DirtyRooms,
+    pub(crate) rejoins: DirtyRooms,
     pub(crate) stripped_state: DirtyRooms,
     pub(crate) sticky_events: DirtyRooms,
 }
@@ -59,6 +60,9 @@ impl Notifier {
         }
         if now.unconfirmed.is_some() && before.is_none_or(|b| b.unconfirmed != now.unconfirmed) {
             self.join_confirmations.mark(room);
+        }
+        if now.is_cut_off() && !before.is_some_and(Status::is_cut_off) {
+            self.rejoins.mark(room);
         }
         if !now.stripped.is_empty() && before.is_none_or(|before| before.stripped.is_empty()) {
             self.stripped_state.mark(room);

@@ -393,6 +393,11 @@ impl Rooms {
         self.attend(&self.0.news.join_confirmations).await
     }
 
+    /// Waits for rooms in which events have come to be [cut off](crate::Status::cut_off). For one caller only.
+    pub async fn awaiting_rejoin(&self) -> Vec<Room> {
+        self.attend(&self.0.news.rejoins).await
+    }
+
     /// Waits for rooms that have begun [catching up](crate::Status::catching_up). For one caller only.
     pub async fn awaiting_catch_up(&self) -> Vec<Room> {
         self.attend(&self.0.news.catch_ups).await

@@ -126,6 +126,10 @@ pub struct Status {
     pub(crate) checks_auth_events: bool,
     /// A change of state since our join is held up until an earlier state has been told or resolved.
     pub(crate) has_changes_waiting: bool,
+    /// An event has gone ahead of a parent that we hold, and that may yet get a state.
+    pub(crate) has_unplaced_parent: bool,
+    /// How many pending events have no way back to the graph but through a parent that nobody serves.
+    pub cut_off: usize,
     pub state_epoch: StateEpoch,
 
     pub us: OwnedServerName,
@@ -172,6 +176,11 @@ impl Status {
     /// Whether the state is partial, or [awaits the witnesses](Self::awaits_witnesses).
     pub fn is_unwitnessed(&self) -> bool {
         self.state.is_partial() || self.awaits_witnesses
+    }
+
+    /// Whether some events are [cut off](Self::cut_off), and we have a stake in the room.
+    pub fn is_cut_off(&self) -> bool {
+        self.cut_off > 0 && self.is_comparable()
     }
 
     /// Whether there is a full state to compare with other servers', and a stake in it.

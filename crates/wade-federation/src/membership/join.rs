@@ -7,6 +7,7 @@ mod feed;
 mod flow;
 mod handover;
 mod later;
+mod lost_gaps;
 mod own_parents;
 mod rejected;
 mod resume;

@@ -24,9 +24,7 @@ use wade_rooms::{Forgeries, MAX_MODERATORS, Result, Room, Unchecked, View};
 use wade_tasks::spawn_worker;
 
 use super::{
-    MAX_DISPUTES,
-    by_arbiter::Arbitration,
-    by_history, by_present,
+    MAX_DISPUTES, by_history, by_present,
     comparison::{Findings, Hearing, TIMEOUT, has_small_state},
     machine::{Candidate, Effect, Machine, PLAIN_PEERS_WAIT, Role},
     roll_call::RollCall,
@@ -51,14 +49,12 @@ pub(super) struct Handle {
     news: Arc<Notify>,
     is_hurried: Arc<AtomicBool>,
     try_history: Arc<Notify>,
-    arbitration: Arc<Arbitration>,
     disputes: mpsc::Sender<OwnedServerName>,
 }
 
 impl Handle {
     pub(super) fn wake(&self) {
         self.news.notify_one();
-        self.arbitration.wake();
     }
 
     pub(super) fn hurry(&self) {
@@ -79,7 +75,6 @@ pub(super) struct Driver {
     peer_clients: PeerClients,
     machine: Machine,
     roll_call: RollCall,
-    arbitration: Arc<Arbitration>,
     forgeries: Forgeries,
     out_since: Option<Instant>,
     /// The servers that could not tell a supplied state, each with the states for which it has been
@@ -97,12 +92,10 @@ impl Driver {
         let history =
             try_history_in_a_hurry(room.clone(), peer_clients.clone(), try_history.clone());
         spawn_worker("history in a hurry", history);
-        let arbitration = Arbitration::spawn(room.clone(), peer_clients.clone());
         let handle = Handle {
             news: news.clone(),
             is_hurried: is_hurried.clone(),
             try_history,
-            arbitration: arbitration.clone(),
             disputes: sender,
         };
         spawn_worker("await witnesses", limit_waits_for_witnesses(room.clone()));
@@ -113,7 +106,6 @@ impl Driver {
             peer_clients,
             machine,
             roll_call,
-            arbitration,
             forgeries,
             out_since,
             later_servers,
@@ -260,9 +252,6 @@ impl Driver {
                 if findings.has_denied {
                     self.later_servers.entry(witness.server.clone()).or_default();
                 }
-                if findings.corrected > 0 || findings.is_unresolved {
-                    self.arbitration.note_difference();
-                }
                 if findings.corrected > 0 {
                     self.machine.corrected(&witness, &events);
                 }
@@ -278,7 +267,6 @@ impl Driver {
                     self.hear_later_server(&peer.server).await?;
                 }
                 self.machine.settled(Instant::now(), &peer, findings.corrected);
-                self.arbitration.dispute();
                 if findings.is_unresolved {
                     self.settle_by_history(candidates).await?;
                 }

@@ -1,7 +1,6 @@
 //! Connects one room's machines to the room, the clock and the network.
 
 use std::{
-    collections::HashSet,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -10,7 +9,7 @@ use futures_util::future::OptionFuture;
 use http::StatusCode;
 use imbl::{OrdMap, ordmap::DiffItem};
 use rand::seq::SliceRandom;
-use ruma::{EventId, OwnedEventId, OwnedServerName};
+use ruma::{OwnedEventId, OwnedServerName};
 use tokio::{
     task::{AbortHandle, JoinSet},
     time,
@@ -77,10 +76,8 @@ pub(super) struct Driver {
     sources: Sources,
     sources_listed: Instant,
     witnesses_listed: Option<Instant>,
-    /// `None` while the witnesses are being asked about the child of a missing parent.
+    /// `None` while the witnesses are being asked about the children of lost events.
     inquiry: Option<Box<Inquiry>>,
-    /// The missing parents for which they have been.
-    asked_past: HashSet<OwnedEventId>,
     lost_listed: Instant,
     /// When the servers that have gone may next be listed. `None` while they are.
     next_list_of_former: Option<Instant>,
@@ -125,7 +122,6 @@ impl Driver {
             sources_listed: Instant::now(),
             witnesses_listed: None,
             inquiry: Some(Inquiry::new(room.clone(), peer_clients.clone()).into()),
-            asked_past: HashSet::new(),
             lost_listed: Instant::now(),
             next_list_of_former: Some(Instant::now()),
             join_check: JoinCheck::new(peer_clients.clone(), room.clone()),
@@ -209,44 +205,20 @@ impl Driver {
         }
     }
 
-    /// A server has been asked for `parent` in vain. Unless the room is open, our users cannot read its
-    /// child until the state there is known, so the witnesses are asked without waiting any longer.
-    fn ask_witnesses_past(&mut self, parent: &EventId) {
-        let Some(MissingEvent { needed_as: NeededAs::Parent, cited_by, .. }) =
-            self.wants.get(parent)
-        else {
-            return;
-        };
-        if self.resync.is_some() {
-            return;
-        } else if self.asked_past.contains(parent) {
-            return self.ask_witnesses_behind_lost_parents();
-        }
-        let Some(mut inquiry) = self.inquiry.take() else { return };
-        self.asked_past.insert(parent.to_owned());
-        let (room, child) = (self.room.clone(), cited_by.clone());
-        self.tasks.spawn(async move {
-            let id = child.clone();
-            let is_awaited = move |view: &View| -> wade_rooms::Result<_> {
-                Ok(!view.is_open()? && view.find(&id)?.is_some())
-            };
-            if room.read(is_awaited).await.is_ok_and(|is_awaited| is_awaited) {
-                inquiry.ask_now(child).await;
-            }
-            Done::Inquired(inquiry)
-        });
-    }
-
-    fn ask_witnesses_behind_lost_parents(&mut self) {
-        if self.lost_listed.elapsed() < BETWEEN_LISTS_OF_THE_LOST || self.inquiry.is_none() {
+    /// A server has been asked for an event in vain. Under partial state some refuse us only for now.
+    fn give_up_on_the_lost(&mut self) {
+        if self.resync.is_some()
+            || self.lost_listed.elapsed() < BETWEEN_LISTS_OF_THE_LOST
+            || self.inquiry.is_none()
+        {
             return;
         }
         self.lost_listed = Instant::now();
-        let lost = self.gaps.lost_parents(self.lost_listed, &self.sources);
+        let lost = self.gaps.lost(self.lost_listed, &self.sources);
         let Some(mut inquiry) = self.inquiry.take_if(|_| !lost.is_empty()) else { return };
         let room = self.room.clone();
         self.tasks.spawn(async move {
-            if let Err(failure) = inquiry.ask_behind(lost).await {
+            if let Err(failure) = inquiry.give_up_on(lost).await {
                 tracing::warn!(room = %room.id(), "its witnesses cannot be asked: {failure}");
             }
             Done::Inquired(inquiry)
@@ -285,9 +257,6 @@ impl Driver {
 
         let wants = std::mem::replace(&mut self.wants, status.missing.clone());
         for change in wants.diff(&status.missing) {
-            if let DiffItem::Remove(event, _) = change {
-                self.asked_past.remove(event);
-            }
             if let DiffItem::Remove(_, old) | DiffItem::Update { old: (_, old), .. } = change
                 && old.needed_as == NeededAs::Parent
                 && !status.boundary_events.contains_key(&old.cited_by)
@@ -490,21 +459,19 @@ impl Driver {
                 if !request.is_last_resort {
                     self.review_if_due();
                 }
-                if let (Question::Event(parent, _), []) = (&request.question, &events[..]) {
-                    self.ask_witnesses_past(parent);
-                }
+                let is_in_vain = events.is_empty();
                 let brought = events.iter().map(|event| event.id().to_owned()).collect();
                 self.give_to_room(events, request.server.clone());
                 self.step_gaps(missing_events::Input::Ended(
                     request,
                     missing_events::Outcome::Answered { size, brought },
                 ));
+                if is_in_vain {
+                    self.give_up_on_the_lost();
+                }
             }
             Done::Asked(request, Err(failure)) => {
                 tracing::debug!(room = %self.room.id(), question = ?request.question, "{failure}");
-                if let Question::Event(parent, _) = &request.question {
-                    self.ask_witnesses_past(parent);
-                }
                 let outcome = match failure.status() {
                     Some(StatusCode::NOT_FOUND | StatusCode::FORBIDDEN)
                         if !request.is_last_resort =>
@@ -515,6 +482,7 @@ impl Driver {
                     _ => missing_events::Outcome::Unreachable,
                 };
                 self.step_gaps(missing_events::Input::Ended(request, outcome));
+                self.give_up_on_the_lost();
             }
             Done::StateRequest(request, outcome) => {
                 if outcome.is_denial() {

@@ -14,7 +14,7 @@ use std::{
 use quick_cache::unsync::Cache;
 use ruma::{EventId, OwnedEventId, OwnedServerName};
 use wade_limits::{RateLimiter, RateLimits, members};
-use wade_rooms::{Lag, LostParents, MissingEvent, NeededAs};
+use wade_rooms::{Lag, MissingEvent, NeededAs};
 
 use self::search::{FIRST_PAGE, MEMBERS_ONLY, Search};
 use super::{agenda::Agenda, sources::Sources};
@@ -78,7 +78,7 @@ pub(super) enum Outcome {
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Effect {
     Ask(Request),
-    /// Nobody serves this event's parent. Someone may know the state before it.
+    /// Nobody serves this event's parent. The state before it may name events that lead back to ours.
     Stranded {
         event: OwnedEventId,
         origin: OwnedServerName,
@@ -192,10 +192,10 @@ impl Gaps {
         self.next_shared_turn.take_if(|_| !is_out);
     }
 
-    /// The parents that nobody seems to have. They are sought all the same.
-    pub(super) fn lost_parents(&self, now: Instant, sources: &Sources) -> LostParents {
+    /// The events that nobody seems to have, each with whether it has been denied for long. They are sought all the same.
+    pub(super) fn lost(&self, now: Instant, sources: &Sources) -> Vec<(OwnedEventId, bool)> {
         let lost = self.searches.iter().filter(|(_, it)| it.is_lost(now, sources.members().len()));
-        lost.map(|(parent, it)| (parent.clone(), it.want.author.clone())).collect()
+        lost.map(|(event, it)| (event.clone(), it.is_hopeless(now))).collect()
     }
 
     pub(super) fn step(
@@ -291,9 +291,10 @@ impl Gaps {
         self.searches.insert(event, search);
     }
 
-    fn strand(&self, now: Instant, parent: &EventId) -> Option<Effect> {
-        let want = &self.searches.get(parent).filter(|search| search.is_hopeless(now))?.want;
-        (want.needed_as == NeededAs::Parent)
+    fn strand(&mut self, now: Instant, parent: &EventId) -> Option<Effect> {
+        let search = self.searches.get_mut(parent).filter(|search| search.is_hopeless(now))?;
+        let (want, is_news) = (&search.want, !std::mem::replace(&mut search.is_stranded, true));
+        (is_news && want.needed_as == NeededAs::Parent)
             .then(|| Effect::Stranded { event: want.cited_by.clone(), origin: want.origin.clone() })
     }
 

@@ -16,7 +16,7 @@ use tokio::time::{self, Instant};
 use wade_graph::Prefix;
 use wade_keys::Witnesses;
 use wade_protocol::states::MAX_EVENTS;
-use wade_rooms::{LostParents, Room, Rooms, StateBefore, Status, SuppliedState, View};
+use wade_rooms::{Room, Rooms, StateBefore, Status, SuppliedState, View};
 use wade_tasks::{Backoff, spawn_worker};
 
 use self::turns::Turns;
@@ -143,28 +143,19 @@ impl Inquiry {
         Ok(())
     }
 
-    /// For an event that still waits for a parent.
-    pub(super) async fn ask_now(&mut self, event: OwnedEventId) {
-        let mut heard = Heard::default();
-        if let Err(failure) = self.ask(&[event], &mut heard).await {
-            tracing::warn!(room = %self.room.id(), "its witnesses cannot be asked: {failure}");
-        }
+    /// Has the room go on without the `lost` events, each of which comes with whether it has been denied for long.
+    /// The witnesses are heard on their children first, since those states may name a ban.
+    pub(super) async fn give_up_on(&mut self, mut lost: Vec<(OwnedEventId, bool)>) -> Result<()> {
+        let ids = |lost: &[(OwnedEventId, _)]| Vec::from_iter(lost.iter().map(|it| it.0.clone()));
+        let (mut heard, children) = (Heard::default(), self.room.waiting_for(ids(&lost)).await?);
+        let asked = self.ask(&children, &mut heard).await;
         self.ration_lists(&heard);
-    }
-
-    /// For the events behind `lost` parents. If the witnesses in reach cannot tell their states, the room
-    /// stops waiting for those.
-    pub(super) async fn ask_behind(&mut self, lost: LostParents) -> Result<()> {
-        let (mut heard, mut events) = (Heard::default(), self.room.cut_off_by(lost.clone()).await?);
-        events.truncate(MAX_EVENTS);
-        self.ask(&events, &mut heard).await?;
-        self.ration_lists(&heard);
-        // After a list, the rest may not have been asked about.
-        if !(events.is_empty() || heard.are_all_silent() || heard.is_put_off || heard.lists > 0) {
-            self.asked.retain(|(_, event)| !events.contains(event));
-            self.room.give_up_on(lost, events).await?;
+        self.asked.retain(|(_, event)| children.contains(event));
+        if asked.is_err() || heard.are_all_silent() || heard.is_put_off && heard.lists == 0 {
+            lost.retain(|&(_, is_hopeless)| is_hopeless);
         }
-        Ok(())
+        self.room.report_lost(ids(&lost)).await?;
+        asked
     }
 
     fn ration_lists(&mut self, heard: &Heard) {

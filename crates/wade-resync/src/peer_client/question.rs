@@ -15,7 +15,7 @@ use wade_graph::{Body, Verified};
 use wade_keys::verify::{self, Refused};
 use wade_limits::sizes;
 use wade_net::{FederationRequest, Limits};
-use wade_rooms::{KeySearch, NeededAs, View};
+use wade_rooms::{KeySearch, NeededAs, Unstorable, View};
 
 use super::PeerClient;
 
@@ -111,10 +111,12 @@ impl PeerClient {
         if needed_as.is_some_and(|needed_as| needed_as != NeededAs::Hole)
             && let Ok(event) = verify::parse(self.room.version(), self.room.id(), pdu)
             && event.id() == id
-            && let [Err(Refused::KeyUnavailable { .. })] =
-                self.clients.verifier.check(&self.way_in(), vec![event])[..]
+            && let [Err(Refused::KeyUnavailable { event, .. })] =
+                &self.clients.verifier.check(&self.way_in(), vec![event])[..]
         {
-            self.room.report_keyless(id.to_owned(), search).await?;
+            let parents = event.claimed().prev_events().to_vec();
+            let event = Unstorable { parents, is_change: event.listed().is_some() };
+            self.room.report_keyless(id.to_owned(), event, search).await?;
         }
         Ok(())
     }

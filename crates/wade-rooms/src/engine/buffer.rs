@@ -39,6 +39,7 @@ pub(crate) struct WriteBuffer {
     /// Spares a sender's next message the rules, and the loading of the sender's member event.
     pub(super) allowed: Cache<Standpoint, ()>,
     pub(super) late_auth: Saved<Arc<LateAuth>>,
+    pub(super) passed_through: Saved<super::receive::absent_parents::PassedThrough>,
     counters: Saved<Counters>,
     outside: Flags,
     draft: Uncommitted,
@@ -100,6 +101,7 @@ impl WriteBuffer {
         let recent = cache.caches.recent_events();
         Ok(Self {
             late_auth: Saved::load(&cache, LATE_AUTH_FIELD)?,
+            passed_through: Saved::load(&cache, "passed through")?,
             counters: Saved::load(&cache, COUNTERS_FIELD)?,
             cache,
             batch: Batch::default(),
@@ -386,6 +388,7 @@ impl WriteBuffer {
         self.pin_events_with_further_rows()?;
         self.counters.save(&self.cache, &mut self.batch);
         self.late_auth.save(&self.cache, &mut self.batch);
+        self.passed_through.save(&self.cache, &mut self.batch);
         self.outside.save(&self.cache, &mut self.batch);
         let (room, mut batch) = (self.cache.number, std::mem::take(&mut self.batch));
         let mut draft = std::mem::take(&mut self.draft);

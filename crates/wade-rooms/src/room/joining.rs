@@ -139,6 +139,11 @@ impl Room {
         self.update(move |engine| engine.refute_join(event)).await
     }
 
+    /// Has the next [join](Self::join) begin a new participation, since the room has built on a gap that nobody serves.
+    pub async fn give_up_participation(&self) -> Result<()> {
+        self.update(Engine::give_up_participation).await
+    }
+
     /// Makes `event`, a join of one of our users, [unconfirmed](Status::unconfirmed) again, unless
     /// another is.
     pub async fn doubt_join(&self, event: EventIndex) -> Result<()> {

@@ -1,12 +1,12 @@
 //! Taking events from peers, and hearing what has become of those that are missing.
 
 use ruma::{OwnedEventId, OwnedServerName};
-use wade_graph::{EventIndex, Listed, Verified};
+use wade_graph::{EventHash, EventIndex, Listed, Verified};
 
 use super::Room;
 use crate::{
-    Arrival, Authenticity, Backfilled, ContentSearch, Giver, History, KeySearch, LostParents,
-    Result,
+    Arrival, Authenticity, Backfilled, ContentSearch, Giver, History, KeySearch, Result,
+    Unstorable,
     engine::{Demand, Engine},
     writer::Urgency,
 };
@@ -121,15 +121,24 @@ impl Room {
         self.writer.call(move |engine| engine.look_behind_denied(&event)).await
     }
 
-    /// The events about which the witnesses are to be asked, now that these parents are `lost`.
-    pub async fn cut_off_by(&self, lost: LostParents) -> Result<Vec<OwnedEventId>> {
-        self.writer.call(move |engine| engine.cut_off_by(lost)).await
+    /// The stored events that wait for those of the `missing` ones which are yet to be reported lost.
+    pub async fn waiting_for(&self, missing: Vec<OwnedEventId>) -> Result<Vec<OwnedEventId>> {
+        self.writer.call(move |engine| engine.waiting_for(&missing)).await
     }
 
-    /// Says that no witness can tell the states before the `untold` ones of those. They and their pending
-    /// ancestors are then read by whoever has been joined since an ancestor whose state is known.
-    pub async fn give_up_on(&self, lost: LostParents, untold: Vec<OwnedEventId>) -> Result<()> {
-        self.writer.call(move |engine| engine.give_up_on(lost, &untold)).await
+    /// Says that nobody serves these missing events. They are still sought, and have no say in any state until they come.
+    pub async fn report_lost(&self, events: Vec<OwnedEventId>) -> Result<()> {
+        self.update(move |engine| engine.report_lost(&events)).await
+    }
+
+    /// Whether there are any `events`, and all of them are [cut off](crate::Status::cut_off).
+    pub async fn are_cut_off(&self, events: Vec<OwnedEventId>) -> Result<bool> {
+        self.writer.call(move |engine| Ok(engine.are_cut_off(&events))).await
+    }
+
+    /// The changes of state among the events that are cut off.
+    pub async fn cut_off_changes(&self) -> Result<Vec<EventHash>> {
+        self.writer.call(|engine| Ok(engine.cut_off_changes())).await
     }
 
     /// Records that a peer does not know the state before `event`, so that messages do not wait for it.
@@ -137,16 +146,21 @@ impl Room {
         self.writer.call(move |engine| engine.report_denied(&event)).await
     }
 
-    /// Makes boundary events of some pushed events that have waited for too long. Call it about once
+    /// Has some pushed events that have waited for too long go ahead, or asked about. Call it about once
     /// a minute, while peers answer and events are still missing.
     pub async fn review_waiting(&self) -> Result<()> {
         self.writer.call(|engine| engine.review_waiting()).await
     }
 
     /// Says that a peer has served a missing event whose key we do not have. Later messages are shown
-    /// meanwhile. If the `search` has failed, we ask for the state before the event's children instead.
-    pub async fn report_keyless(&self, id: OwnedEventId, search: KeySearch) -> Result<()> {
-        self.update(move |engine| engine.report_keyless(&id, search)).await
+    /// meanwhile. If the `search` has failed, its children go on from its parents.
+    pub async fn report_keyless(
+        &self,
+        id: OwnedEventId,
+        event: Unstorable,
+        search: KeySearch,
+    ) -> Result<()> {
+        self.update(move |engine| engine.report_keyless(&id, event, search)).await
     }
 
     /// Says that no peer has a copy of these state events that a key verifies. Under full state, our

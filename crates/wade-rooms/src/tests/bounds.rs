@@ -27,7 +27,7 @@ fn the_witnesses_are_asked_about_every_guess() {
         model.add(message(MALLORY, "Missing"));
         let across = model.add(message(MALLORY, "Across"));
         server.push(&model, &across);
-        assert!(server.is_told_state(&model, &across, &model[&across].before, "far"));
+        assert!(server.has_taken_state(&model, &across, &model[&across].before, "far"));
         guesses.push(across);
     }
 

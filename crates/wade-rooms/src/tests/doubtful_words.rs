@@ -19,7 +19,7 @@ fn a_witness_that_omits_a_parents_setting_opens_no_later_message_to_a_later_serv
     let parents = [model.add(message(MALLORY, "Withheld")), setting.clone()];
     let bait = model.add_after(message(MALLORY, "Hello"), &parents, &[]);
     server.push(&model, &bait);
-    assert!(server.is_told_state(&model, &bait, &model[&setting].before, "hub"));
+    server.hears_and_gives_up(&model, &bait, &model[&setting].before, "hub");
 
     let secret = server.send(&mut model, message(ADA, "Between us")).unwrap();
     let join = model.add(member(BO, BO, "join"));
@@ -46,7 +46,7 @@ fn a_witness_that_tells_a_later_join_opens_no_message_to_that_server() {
     let join = model.add_after(member(BO, BO, "join"), &trunk, &[]);
     [&join, &secret].iter().for_each(|id| server.push(&model, id));
 
-    assert!(server.is_told_state(&model, &secret, &model[&join].after, "hub"));
+    server.hears_and_gives_up(&model, &secret, &model[&join].after, "hub");
 
     assert!(!server.serves("far", &secret));
 }

@@ -87,6 +87,7 @@ impl Scene {
         let id = self.model.adopt(event);
         self.server.push(&self.model, &id);
         self.server.is_told_state(&self.model, &id, lie, "teller");
+        self.server.give_up_on_missing();
         id
     }
 
@@ -292,68 +293,6 @@ fn what_one_server_takes_from_a_teller_another_takes_from_it_in_a_cross_check() 
 
             assert_eq!(second.state(), firsts, "{depth:?} {time}");
         }
-    }
-}
-
-#[test]
-fn an_honest_state_brings_all_that_happened_in_a_gap() {
-    const CY: &str = "@cy:south";
-    let rule =
-        |sender, rule| draft(sender, "m.room.join_rules", Some(""), json!({"join_rule": rule}));
-    type Depths = fn(usize, u64) -> u64;
-    let depths: [(&str, Depths); 3] = [
-        ("true", |_, depth| depth),
-        ("at their limit", |_, _| (1 << 53) - 2),
-        ("begun again", |number, depth| match number {
-            0 => 1000,
-            7 => 20,
-            _ => depth,
-        }),
-    ];
-    for (name, depth) in depths {
-        Scene::each(|mut scene| {
-            let (model, version) = (&mut scene.model, scene.server.view().version());
-            let closed = model.sign_after(join_rule("invite"), &model.heads(), &[]);
-            let closed = reissued(version, &closed, "depth", json!(depth(1, closed.depth())));
-            let closed = model.adopt(closed);
-            scene.server.push(model, &closed);
-            let gap = [
-                join_rule("public"),
-                member(BO, BO, "join"),
-                member(CY, CY, "join"),
-                member("@di:west", "@di:west", "join"),
-                topic(BO, "Lathes"),
-                member(BO, "@di:west", "ban"),
-                member("@ed:west", "@ed:west", "join"),
-                rule(BO, "invite"),
-                model.levels(FOUNDER, json!({CY: 50})),
-                member(CY, "@di:west", "leave"),
-                rule(CY, "public"),
-                member("@fay:west", "@fay:west", "join"),
-                member(CY, BO, "ban"),
-                member(CY, CY, "leave"),
-                join_rule("invite"),
-                model.levels(FOUNDER, json!({})),
-                message(FOUNDER, "lost"),
-                message(FOUNDER, "across the gap"),
-            ];
-            for (number, draft) in gap.into_iter().enumerate() {
-                let parents = model.heads();
-                let mut event = model.sign_after(draft, &parents, &[]);
-                event = reissued(version, &event, "depth", json!(depth(number, event.depth())));
-                let id = model.adopt(event);
-                assert!(model[&id].accepted);
-            }
-            let last = model.order.last().unwrap();
-
-            scene.server.push(model, last);
-            assert!(scene.server.is_told_state(model, last, &model[last].before, "teller"));
-
-            let view = scene.server.view();
-            let meta = view.meta(view.find(last).unwrap().unwrap().index).unwrap();
-            let believed = scene.server.whole(model, meta.supplied_state.unwrap());
-            assert_eq!(model.numbers(&believed), model.numbers(&model[last].before), "{name}");
-        });
     }
 }
 

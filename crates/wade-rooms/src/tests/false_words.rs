@@ -1,4 +1,4 @@
-//! What a false state across a gap opens, and for how long.
+//! A false state across a gap opens nothing.
 
 use ruma::OwnedEventId;
 
@@ -21,28 +21,20 @@ fn a_ban_is_omitted_by(liar: &str) -> (Server, Model, [OwnedEventId; 2]) {
     model.add(member(FOUNDER, BO, "ban"));
     let secrets = ["He has gone", "For good"].map(|text| model.add(message(FOUNDER, text)));
     secrets.iter().for_each(|id| server.push(&model, id));
-    assert!(server.is_told_state(&model, &secrets[0], &model[&last].after, liar));
+    assert!(!server.is_told_state(&model, &secrets[0], &model[&last].after, liar));
     (server, model, secrets)
 }
 
 #[test]
-fn a_member_that_omits_a_ban_opens_no_shared_history_to_the_banned_server() {
-    let (mut server, model, secrets) = a_ban_is_omitted_by("near");
-    let is_any_given = |server: &Server| secrets.iter().any(|id| server.serves("far", id));
+fn neither_a_member_nor_a_witness_opens_shared_history_to_a_banned_server_by_omitting_the_ban() {
+    for liar in ["near", "rogue"] {
+        let (mut server, model, secrets) = a_ban_is_omitted_by(liar);
+        let is_any_given = |server: &Server| secrets.iter().any(|id| server.serves("far", id));
 
-    assert!(!is_any_given(&server));
-    server.restart();
-    assert!(!is_any_given(&server));
-    server.ask_a_witness(&model);
-    assert!(!is_any_given(&server) && server.serves("near", &secrets[1]));
-}
-
-#[test]
-fn what_a_witness_has_opened_by_omitting_a_ban_closes_when_the_gap_is_filled() {
-    let (mut server, model, secrets) = a_ban_is_omitted_by("rogue");
-    assert!(server.serves("far", &secrets[1]));
-
-    server.fetch_all(&model);
-
-    assert!(secrets.iter().all(|id| !server.serves("far", id) && server.serves("near", id)));
+        assert!(!is_any_given(&server));
+        server.restart();
+        assert!(!is_any_given(&server));
+        server.fetch_all(&model);
+        assert!(!is_any_given(&server) && secrets.iter().all(|id| server.serves("near", id)));
+    }
 }

@@ -32,9 +32,9 @@ pub(super) fn bob_forks_behind_a_gap(
     let name = model.sign_after(member(BOB, BOB, "join"), fork, &[]);
     let name = model.adopt(reissued(model.oracle.version, &name, "depth", json!(1000)));
     let withheld = model.add_after(message(BOB, "Withheld"), &[name], &[]);
-    let bridge = model.add_after(message(BOB, "After"), &[withheld], &[]);
+    let bridge = model.add_after(message(BOB, "After"), &[withheld, fork[0].clone()], &[]);
     server.push(model, &bridge);
-    assert!(server.is_told_state(model, &bridge, &model[&bridge].before, "hub"));
+    server.hears_and_gives_up(model, &bridge, &model[&bridge].before, "hub");
 }
 
 #[test]
@@ -90,7 +90,6 @@ fn our_user_follows_their_own_message_that_a_power_event_is_seen_to_have_crossed
 }
 
 #[test]
-#[should_panic(expected = "known issue: a message that a power event crossed is skipped")]
 fn our_user_follows_their_own_message_that_a_hidden_power_event_has_crossed() {
     let (mut server, mut model, fork) = with_a_postdated_name();
     let first = says(&mut server, &mut model, ADA);
@@ -102,8 +101,5 @@ fn our_user_follows_their_own_message_that_a_hidden_power_event_has_crossed() {
     [&beside, &closing].into_iter().for_each(|id| server.push(&model, id));
     let third = says(&mut server, &mut model, ADA);
     assert!(descends(&model, &third, &first) && descends(&model, &third, &second));
-    assert!(
-        descends(&model, &second, &first),
-        "known issue: a message that a power event crossed is skipped"
-    );
+    assert!(descends(&model, &second, &first));
 }

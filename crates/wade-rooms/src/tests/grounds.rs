@@ -18,7 +18,7 @@ impl Server {
     /// The resident tells the true state wherever a guess begins.
     pub(super) fn ask_a_witness(&mut self, model: &Model) {
         for id in self.view().guessed().unwrap() {
-            assert!(self.is_told_state(model, &id, &model[&id].before, "hub"));
+            self.is_told_state(model, &id, &model[&id].before, "hub");
         }
     }
 
@@ -39,14 +39,15 @@ impl Server {
     }
 }
 
-/// A message whose parent is missing, and an answer. `source` tells the true state before the first.
+/// A message whose parent is missing, and an answer. An older build has taken the true state before the first
+/// from `source`.
 pub(super) fn a_gap_told_by(source: &str) -> (Server, Model, [OwnedEventId; 2]) {
     let (mut server, mut model) = among_members();
     model.add(message(MALLORY, "Missing"));
     let events = ["Across", "Answer"].map(|body| model.add(message(MALLORY, body)));
     events.iter().for_each(|id| server.push(&model, id));
     assert_eq!(server.state_before(&events[0]), StateBefore::Unknown);
-    assert!(server.is_told_state(&model, &events[0], &model[&events[0]].before, source));
+    assert!(server.has_taken_state(&model, &events[0], &model[&events[0]].before, source));
     server.restart();
     (server, model, events)
 }
@@ -146,7 +147,7 @@ fn a_witness_makes_known_all_that_followed_a_members_word() {
 fn a_witnesses_word_at_a_descendant_ends_a_guess_from_there_on() {
     let (mut server, mut model, [across, answer]) = a_gap_told_by("far");
 
-    assert!(server.is_told_state(&model, &answer, &model[&answer].before, "hub"));
+    assert!(!server.is_told_state(&model, &answer, &model[&answer].before, "hub"));
     let next = model.add(message(MALLORY, "Next"));
     server.push(&model, &next);
 
@@ -165,7 +166,7 @@ fn a_members_word_on_a_parent_does_not_overrule_a_witnesses_on_its_child() {
     server.supply_state(&model, &child);
     server.push(&model, &parent);
 
-    assert!(server.is_told_state(&model, &parent, &model[&unsent].after, "far"));
+    assert!(server.has_taken_state(&model, &parent, &model[&unsent].after, "far"));
 
     assert_eq!(server.known_before(&model, &child).as_ref(), Some(&model[&child].before));
     assert_eq!(server.whole(&model, server.engine.status().state.known()), model[&child].after);

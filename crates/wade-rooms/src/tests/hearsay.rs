@@ -35,7 +35,7 @@ fn lie_about(server: &mut Server, model: &Model, lie: &OwnedEventId, later: &[Ow
     let mut told = model[lie].before.clone();
     told.extend(model.oracle.state_of(later.iter().cloned()));
     server.push(model, lie);
-    assert!(server.is_told_state(model, lie, &told, "far"));
+    server.hears_and_gives_up(model, lie, &told, "far");
 }
 
 /// The same, and no witness knows better.
@@ -112,7 +112,7 @@ fn a_join_that_crosses_a_kick_behind_a_guessed_state_opens_nothing_that_follows_
         model.add_after(member(BO, BO, "join"), &[renamed], &[]);
         let held = fork.iter().chain(&model.order[model.number(&across)..]);
         held.for_each(|id| server.push(&model, id));
-        assert!(server.is_told_state(&model, &across, &model[&across].before, "far"));
+        assert!(server.has_taken_state(&model, &across, &model[&across].before, "far"));
 
         server.settle_guesses();
 
@@ -229,7 +229,7 @@ fn reads_across_a_partition(join_rule: &str, source: &str) -> bool {
     let secret = model.add_after(message(BO, "Between us"), &[missing], &[]);
 
     server.push(&model, &secret);
-    assert!(server.is_told_state(&model, &secret, &model[&secret].before, source));
+    server.hears_and_gives_up(&model, &secret, &model[&secret].before, source);
     server.settle_guesses();
     assert!(may_read(&server, ADA, &secret));
 
@@ -246,7 +246,7 @@ fn our_users_read_each_others_messages_by_the_true_state_and_not_by_the_one_that
         let rule = model.add_after(rule, &fork, &[]);
         let across = model.add_after(message(BO, "Over here"), &[join, rule], &[]);
         server.push(&model, &across);
-        assert!(server.is_told_state(&model, &across, &model[&fork[0]].after, "far"));
+        assert!(server.has_taken_state(&model, &across, &model[&fork[0]].after, "far"));
 
         let secret = ada_says(&mut model, &mut server);
         assert!(model[&secret].event.prev_events().contains(&across));

@@ -1,8 +1,7 @@
-//! Servers that take a member's word behind an invented parent, each at its own moment, end with one state.
+//! Servers that give up on a withheld parent, each at its own moment and told its own lie, end with one state.
 
 use rand::{RngExt, seq::IndexedRandom};
 use ruma::OwnedEventId;
-use wade_graph::Trust;
 
 use super::{
     cases::{Case, for_seeds},
@@ -28,12 +27,6 @@ fn go_on(case: &Case, model: &mut Model, heads: &mut Vec<OwnedEventId>, count: u
             heads.push(id);
         }
     }
-}
-
-fn state_before(server: &Server, model: &Model, id: &OwnedEventId) -> WholeState {
-    let view = server.view();
-    let meta = view.meta(view.find(id).unwrap().unwrap().index).unwrap();
-    server.whole(model, meta.supplied_state.unwrap())
 }
 
 /// A random room, and a message of Mallory's with the parent that she withholds. `None` if she cannot join.
@@ -70,73 +63,65 @@ struct Scene {
 }
 
 impl Scene {
-    /// A server that gets every other event, and is told `word` at a random moment.
-    fn server(&self, case: &Case, name: &str, word: &WholeState) -> Server {
+    /// A server that gets every other event. At a random moment it is told a random state, and gives up.
+    fn server(&self, case: &Case, name: &str) -> Server {
         let Self { model, withheld, bait } = self;
         let (start, share) = (model.number(bait), case.rng().random_range(0..100));
         let moment = start + (model.order.len() - start) * share / 100;
+        let lie = &model[model.order[9..=start].choose(&mut case.rng()).unwrap()].before;
         let mut server = Server::founding(&Case::chosen(0, &[]).store, name, model);
         for (number, id) in model.order.iter().enumerate().filter(|(_, id)| *id != withheld) {
             server.push(model, id);
             if number == moment {
-                assert!(server.is_told_state(model, bait, word, "rogue"));
+                assert!(!server.is_told_state(model, bait, lie, "rogue"));
+                server.give_up_on_missing();
             }
+        }
+        if case.rng().random() {
+            server.restart();
+            server.give_up_on_missing();
         }
         server
     }
 
-    fn hear_each_other(&self, servers: &mut [Server; 3]) {
-        for (hearer, teller) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)].repeat(2) {
-            let word = state_before(&servers[teller], &self.model, &self.bait);
-            servers[hearer].compare(&self.model, Trust::Stranger, |_| word.clone());
+    /// The state before each event that has a way back without the withheld one, by the oracle's resolution.
+    fn assert_derived(&self, server: &Server) {
+        let (model, view) = (&self.model, server.view());
+        let result = |id: &OwnedEventId| {
+            view.find(id).unwrap().and_then(|it| view.meta(it.index).unwrap().under_full_state)
+        };
+        for id in model.order[1..].iter().filter(|&id| *id != self.withheld) {
+            let parents = model[id].event.prev_events().iter().filter_map(result);
+            let states: Vec<WholeState> = parents.map(|it| server.whole(model, it.after)).collect();
+            let before = result(id).map(|it| server.whole(model, it.before));
+            // What fails its own auth events gets no work done for it.
+            if before.is_none() && !model[id].accepted {
+                continue;
+            }
+            let expected =
+                (!states.is_empty()).then(|| model.oracle.resolve(states.iter().collect()));
+            assert!(before == expected, "before {}", model.number(id));
         }
     }
-
-    fn assert_agreement(&self, servers: [Server; 3]) {
-        let model = &self.model;
-        let states =
-            servers.map(|it| model.numbers(&it.whole(model, it.engine.status().state.known())));
-        assert!(states.iter().all(|it| *it == states[0]), "they differ, {states:?}");
-    }
-}
-
-/// Three servers are told one stale state at random moments, and then hear each other.
-fn assert_agreement(case: &Case) {
-    let Some(scene) = room_with_bait(case) else { return };
-    let word = &scene.model[&scene.bait].before;
-    let mut servers = ["one", "two", "three"].map(|name| scene.server(case, name, word));
-
-    scene.hear_each_other(&mut servers);
-
-    scene.assert_agreement(servers);
 }
 
 #[test]
-fn servers_that_take_a_stale_state_at_different_moments_agree_once_they_have_heard_each_other() {
-    for_seeds(40, assert_agreement);
-}
-
-#[test]
-fn servers_that_are_told_different_states_agree_once_they_have_heard_the_founders_server() {
-    for_seeds(40, |case| {
+fn servers_that_are_told_different_states_at_different_moments_derive_the_same_ones() {
+    for_seeds(80, |case| {
         let Some(scene) = room_with_bait(case) else { return };
-        let Scene { model, bait, .. } = &scene;
-        let mut servers = ["one", "two", "three"].map(|name| {
-            let any = model.order[9..=model.number(bait)].choose(&mut case.rng()).unwrap();
-            scene.server(case, name, &model[any].before)
-        });
-        scene.hear_each_other(&mut servers);
+        let model = &scene.model;
 
-        let word = state_before(&servers[0], model, bait);
-        servers[1..]
-            .iter_mut()
-            .for_each(|it| _ = it.adopts_state(model, bait, &word, "hub", Trust::Vouched));
+        let mut servers = ["one", "two", "three"].map(|name| scene.server(case, name));
 
-        scene.assert_agreement(servers);
+        servers.iter().for_each(|server| scene.assert_derived(server));
+        assert!(servers.iter().all(|it| !it.engine.status().is_interim()));
+        let states = servers
+            .each_ref()
+            .map(|it| model.numbers(&it.whole(model, it.engine.status().state.known())));
+        assert!(states.iter().all(|it| *it == states[0]), "they differ, {states:?}");
+        for server in &mut servers {
+            server.push(model, &scene.withheld);
+            server.assert_agrees(model);
+        }
     });
-}
-
-#[test]
-fn servers_agree_though_a_stale_state_has_brought_back_the_loser_of_a_race() {
-    assert_agreement(&Case::chosen(61, &[]));
 }

@@ -56,24 +56,26 @@ fn a_backdated_kick_undoes_nothing_from_before_its_sender_had_the_power() {
 }
 
 /// Bo does three things, of which we have `heard` so many. The next event is lost, and so many
-/// `messages` follow it before his kick. An honest peer tells the state after the gap.
+/// `messages` follow it before his kick. An honest peer tells the state after the gap, which names his deeds.
 fn keeps_what_bo_did(version: RoomVersion, heard: usize, messages: usize) -> bool {
     let mut scene = Scene::new(version);
     let Scene { server, model } = &mut scene;
     let deeds = [member(BO, SPAMMER, "ban"), topic(BO, "Lathes"), message(BO, "Done")];
     deeds.map(|it| model.add(it))[..heard].iter().for_each(|id| server.push(model, id));
-    model.add(message(FOUNDER, "Lost"));
+    let lost = model.add(message(FOUNDER, "Lost"));
     let after = (0..messages).map(|_| message(FOUNDER, "After"));
     let after = Vec::from_iter(after.chain([member(FOUNDER, BO, "leave")]).map(|it| model.add(it)));
     server.push(model, &after[0]);
-    server.supply_state(model, &after[0]);
+    server.hears_and_gives_up(model, &after[0], &model[&after[0]].before, "hub");
     after[1..].iter().for_each(|id| server.push(model, id));
 
     let at_once = scene.state();
     scene.server.engine.reauthorize_from(LogIndex::start_of(1));
     scene.server.run();
     scene.server.restart();
-    at_once == scene.model.current() && scene.state() == at_once
+    let has_kept = at_once == scene.model[&lost].before && scene.state() == at_once;
+    scene.server.fetch_all(&scene.model);
+    has_kept && scene.state() == scene.model.current()
 }
 
 #[test]
@@ -116,8 +118,9 @@ fn a_later_kick_undoes_a_change_in_the_gap_that_is_seen_to_have_crossed_our_head
     });
 
     server.push(model, &bridge);
-    server.supply_state(model, &bridge);
+    server.hears_and_gives_up(model, &bridge, &model[&bridge].before, "hub");
     server.push(model, &kick);
+    server.fetch_all(model);
 
     assert!(
         scene.state() == scene.model.current() && !scene.state().values().any(|id| *id == change)
@@ -152,7 +155,7 @@ fn a_closing_after_a_gap_does_not_undo_the_return_of_whoever_sent_our_last_head(
     model.add(message(FOUNDER, "Lost"));
     let ban = model.add(member(FOUNDER, cy, "ban"));
     [&join, &ban].into_iter().for_each(|id| server.push(&model, id));
-    server.supply_state(&model, &ban);
+    server.give_up_on_missing();
 
     let closing = draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"}));
     for later in [member(FOUNDER, cy, "leave"), member(cy, cy, "join"), closing] {
@@ -160,5 +163,7 @@ fn a_closing_after_a_gap_does_not_undo_the_return_of_whoever_sent_our_last_head(
         server.push(&model, &id);
     }
 
+    assert!(server.whole(&model, server.engine.status().state.known()) == model[&join].after);
+    server.fetch_all(&model);
     assert!(server.whole(&model, server.engine.status().state.known()) == model.current());
 }

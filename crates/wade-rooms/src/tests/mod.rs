@@ -3,10 +3,10 @@
 
 #![allow(clippy::disallowed_methods, reason = "these events come from no peer")]
 
+mod absent_parents;
 mod additions;
 mod after_an_absence;
 mod ancestry;
-mod arbiters;
 mod arrival;
 mod assumed_members;
 mod backdated;
@@ -50,7 +50,6 @@ mod latecomers;
 mod later_servers;
 mod long_gaps;
 mod long_partitions;
-mod losers;
 mod lost_settings;
 mod merged_pasts;
 mod merging;
@@ -60,7 +59,6 @@ mod only_copies;
 mod open_gaps;
 mod oracle;
 mod other_rooms;
-mod outlived_heads;
 mod outsiders;
 mod own_leaves;
 mod partial;

@@ -131,7 +131,10 @@ impl Oracle {
     }
 
     pub(super) fn resolve_after(&self, ids: &[OwnedEventId]) -> WholeState {
-        let states: Vec<_> = ids.iter().map(|id| &self.events[id].after).collect();
+        self.resolve(ids.iter().map(|id| &self.events[id].after).collect())
+    }
+
+    pub(super) fn resolve(&self, states: Vec<&WholeState>) -> WholeState {
         if states.windows(2).all(|pair| pair[0] == pair[1]) {
             return states.first().map(|&state| state.clone()).unwrap_or_default();
         }

@@ -85,7 +85,6 @@ fn pending_events_that_overflow_the_cache_are_not_read_back() {
     let mut server = Server::founding(&store, "watcher", &model);
     model.order.iter().for_each(|id| server.push(&model, id));
     let lost = model.add(message(FOUNDER, "served by nobody"));
-    let author = model[&lost].event.sender().server_name().to_owned();
     for _ in 0..MESSAGES {
         let id = model.add(message(FOUNDER, &"x".repeat(60_000)));
         server.push(&model, &id);
@@ -93,8 +92,9 @@ fn pending_events_that_overflow_the_cache_are_not_read_back() {
 
     for when in ["before", "after"] {
         reads.store(0, Relaxed);
-        let ends = server.engine.cut_off_by(vec![(lost.clone(), author.clone())]).unwrap();
-        assert_eq!(ends.len(), 2);
+        server.engine.report_lost(std::slice::from_ref(&lost));
+        server.engine.advance_while(|| true).unwrap();
+        assert_eq!(server.engine.status().cut_off, MESSAGES);
         let reads = reads.load(Relaxed);
         assert!(reads < MESSAGES / 10, "{reads} reads {when} a restart");
         server.restart();

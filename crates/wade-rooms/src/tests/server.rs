@@ -23,7 +23,7 @@ use super::{
     oracle::WholeState,
 };
 use crate::{
-    Arrival, Display, LogIndex, Members, Result, StateIds, View,
+    Arrival, Display, KeySearch, LogIndex, Members, Result, StateIds, Unstorable, View,
     cache::ReadCache,
     engine::{Engine, MergeJob},
     tuning::Tuning,
@@ -154,6 +154,7 @@ impl Server {
 
     /// Every peer has denied the state before each pending event, and no witness can replace a guess.
     pub(super) fn despair_of_states(&mut self) {
+        self.give_up_on_missing();
         let cache = self.engine.cache();
         for record in cache.store.pending(cache.number).unwrap() {
             self.engine.set_aside(record.event.id()).unwrap();
@@ -193,37 +194,12 @@ impl Server {
             let (view, theirs) = (self.view(), StateIds::Whole(hashes));
             let ours = view.meta(supplied_at.index).unwrap().supplied_state.unwrap();
             let found = view.reconcile(supplied_at.index, ours, &theirs, trust).unwrap().unwrap();
-            if found.differing == 0 {
-                let teller = ruma::server_name!("further");
-                self.engine.note_shared_state(supplied_at.index, teller).unwrap();
-            }
             let new = self.engine.edit_state(found.ours, found.edits).unwrap();
             assert!(
                 self.engine.replace_supplied_state(supplied_at.index, found.ours, new).unwrap()
             );
             self.run();
         }
-    }
-
-    /// Says whether it takes `state` for the one before `id`, as the word of an arbiter.
-    pub(super) fn adopts_state(
-        &mut self,
-        model: &Model,
-        id: &EventId,
-        state: &WholeState,
-        source: &str,
-        trust: Trust,
-    ) -> bool {
-        let (told, source) = (self.make_state(model, state), source.try_into().unwrap());
-        self.engine.commit().unwrap();
-        let view = self.view();
-        let event = view.find(id).unwrap().unwrap();
-        let Some(ours) = view.state_overruled_by(source, &event, told, trust).unwrap() else {
-            return false;
-        };
-        assert!(self.engine.adopt_state(event.index, ours, told).unwrap());
-        self.run();
-        true
     }
 
     pub(super) fn restart(&mut self) {
@@ -300,11 +276,42 @@ impl Server {
         }
     }
 
+    /// Gives `id` a witness's word for its state. After our join only an older database has such a bridge, or else
+    /// a join or a removal of our own users. [`Self::is_told_state`] is what any other word does there.
     pub(super) fn supply_state(&mut self, model: &Model, id: &EventId) {
-        if !self.is_told_state(model, id, &model[id].before, "hub") {
+        if !self.has_taken_state(model, id, &model[id].before, "hub") {
             // Its users have left, so another witness is asked.
             assert!(!self.view().is_in_room(ruma::server_name!("hub")).unwrap());
             self.supply_state_as(model, id, &model[id].before);
+        }
+    }
+
+    /// A witness answers our question about the state before `id`.
+    fn answer_for_state(&mut self, model: &Model, id: &EventId) {
+        let state = self.make_state(model, &model[id].before);
+        match self.engine.hear_state(id, state, ruma::server_name!("hub"), true).unwrap() {
+            true => self.supply_state(model, id),
+            false => self.run(),
+        }
+    }
+
+    /// A peer has served the missing event `id`, and no key verifies it.
+    pub(super) fn lacks_key_for(&mut self, model: &Model, id: &EventId, search: KeySearch) {
+        let event = &model[id].event;
+        let (parents, is_change) = (event.prev_events().to_vec(), event.state_key().is_some());
+        self.engine.report_keyless(id, Unstorable { parents, is_change }, search);
+        self.run();
+    }
+
+    /// Nobody serves what is missing now, nor anything that it leads to.
+    pub(super) fn give_up_on_missing(&mut self) {
+        let is_new = |engine: &Engine, id: &&OwnedEventId| !engine.is_lost(id);
+        while let missing = self.engine.status().missing
+            && let lost @ [_, ..] =
+                &Vec::from_iter(missing.keys().filter(|id| is_new(&self.engine, id)).cloned())[..]
+        {
+            self.engine.report_lost(lost);
+            self.run();
         }
     }
 
@@ -317,6 +324,34 @@ impl Server {
 
     /// Says whether the word of `source` was taken.
     pub(super) fn is_told_state(
+        &mut self,
+        model: &Model,
+        id: &EventId,
+        state: &WholeState,
+        source: &str,
+    ) -> bool {
+        let (told, teller) = (self.make_state(model, state), source.try_into().unwrap());
+        let vouches = self.view().is_present_witness(teller).unwrap();
+        let may_be_taken = self.engine.hear_state(id, told, teller, vouches).unwrap();
+        self.run();
+        may_be_taken && self.has_taken_state(model, id, state, source)
+    }
+
+    /// `source` tells `state` for an event after our join, and then nobody serves what is missing.
+    #[track_caller]
+    pub(super) fn hears_and_gives_up(
+        &mut self,
+        model: &Model,
+        id: &EventId,
+        state: &WholeState,
+        source: &str,
+    ) {
+        assert!(!self.is_told_state(model, id, state, source), "a peer's word has entered a state");
+        self.give_up_on_missing();
+    }
+
+    /// Says whether the word of `source` was taken, wherever `id` lies. After our join, that gives what an older database may hold.
+    pub(super) fn has_taken_state(
         &mut self,
         model: &Model,
         id: &EventId,
@@ -353,7 +388,7 @@ impl Server {
         while let Some((boundary_event, _)) = self.engine.status().boundary_events.get_min() {
             asked.push(model.number(boundary_event));
             assert!(asked.len() < 10 * model.order.len(), "it asks for ever: {:?}", asked.last());
-            self.supply_state(model, boundary_event);
+            self.answer_for_state(model, boundary_event);
             self.fetch_all(model);
         }
     }
@@ -372,7 +407,7 @@ impl Server {
                 .keys()
                 .find(|&boundary_event| boundary_event != denied)
             {
-                self.supply_state(model, boundary_event);
+                self.answer_for_state(model, boundary_event);
                 self.fetch_all(model);
             }
         }

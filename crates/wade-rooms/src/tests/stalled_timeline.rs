@@ -72,7 +72,7 @@ fn a_message_does_not_pass_its_parent_which_has_only_just_begun_to_wait_for_a_st
     [&second, &other].into_iter().for_each(|id| server.push(&model, id));
     server.engine.show_overdue_messages(start).unwrap();
     server.push(&model, &first);
-    server.engine.report_keyless(&keyless, KeySearch::UnderWay);
+    server.lacks_key_for(&model, &keyless, KeySearch::UnderWay);
     server.run();
 
     for millis in [1000, 1600, 5000] {
@@ -164,32 +164,31 @@ fn once_the_newcomer_has_read_some_news_its_messages_wait_as_long_as_any() {
 }
 
 #[test]
-fn the_state_is_asked_for_before_each_child_of_a_parent_whose_key_nobody_has() {
+fn each_child_of_a_parent_whose_key_nobody_has_goes_on_from_that_ones_parents() {
     let mut model = room();
     let old = model.add(message(MALLORY, "long ago"));
     chatter(&mut model);
     let mut server = ada_joins(&mut model);
     server.resync(&model);
-    let mut cite_it = |server: &mut Server| {
+    let cite_it = |server: &mut Server, model: &mut Model| {
         let parents = [model.heads(), vec![old.clone()]].concat();
         let child = model.add_after(message(FOUNDER, "remember that?"), &parents, &[]);
-        server.push(&model, &child);
+        server.push(model, &child);
         child
     };
-    let first = cite_it(&mut server);
-    server.engine.report_keyless(&old, KeySearch::UnderWay);
-    server.run();
-    assert!(server.engine.status().boundary_events.is_empty());
+    let first = cite_it(&mut server, &mut model);
+    server.lacks_key_for(&model, &old, KeySearch::UnderWay);
+    let older = &model[&old].event.prev_events()[0].clone();
+    assert!(server.engine.status().boundary_events.keys().eq([older]));
+    server.supply_state(&model, older);
+    assert!(!server.shown(Display::Live).contains(&first));
 
-    server.engine.report_keyless(&old, KeySearch::Failed);
-    let second = cite_it(&mut server);
+    server.lacks_key_for(&model, &old, KeySearch::Failed);
+    let second = cite_it(&mut server, &mut model);
 
-    for child in [&first, &second] {
-        assert!(server.engine.status().boundary_events.contains_key(child));
-        server.supply_state(&model, child);
-    }
     assert!(server.shown(Display::Live).ends_with(&[first, second]));
     // The parent is still sought, in case its key turns up.
+    assert!(server.engine.status().missing.contains_key(&old));
     server.resync(&model);
     server.assert_agrees(&model);
 }

@@ -1,4 +1,5 @@
 //! Random rooms of which we miss a quarter, while a witness tells the state after each gap.
+//! That names events, and the state is the one at the last event that has a way back.
 
 use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
 use ruma::OwnedEventId;
@@ -32,8 +33,8 @@ fn any_deed(model: &Model, rng: &mut StdRng) -> Draft {
     }
 }
 
-/// The room never forks. `check` is given each event that reaches us, once it has its state.
-fn play(case: &Case, check: impl Fn(&Server, &Model, &OwnedEventId)) {
+/// The room never forks. `check` runs after each event that reaches us.
+fn play(case: &Case, check: impl Fn(&Server, &Model)) {
     let mut model = Model::new(*RECENT_VERSIONS.choose(&mut case.rng()).unwrap(), 1);
     let mut server = ada_joins(&mut model);
     server.resync(&model);
@@ -44,40 +45,31 @@ fn play(case: &Case, check: impl Fn(&Server, &Model, &OwnedEventId)) {
         }
         server.push(&model, &id);
         server.store_outliers(&model, model[&id].event.authorizers(model.oracle.version));
-        for _ in &model.order {
-            let status = server.engine.status();
-            let is_pending = server.view().log_entry(index_of(&server, &id)).unwrap().is_none();
-            let asked = status.boundary_events.keys().next();
-            let Some(at) = asked.or(is_pending.then_some(&id)) else { break };
-            server.supply_state(&model, at);
+        assert!(!server.is_told_state(&model, &id, &model[&id].before, "hub"));
+        // Half of the time the gap is served after all.
+        if rng.random() {
+            server.fetch_all(&model);
         }
-        server.ask_a_witness(&model);
         if rng.random_bool(0.1) {
             server.restart();
         }
-        check(&server, &model, &id);
+        check(&server, &model);
     }
     model.order.iter().for_each(|id| server.push(&model, id));
     server.resync(&model);
     server.assert_agrees(&model);
 }
 
-fn index_of(server: &Server, id: &OwnedEventId) -> wade_graph::EventIndex {
-    server.view().find(id).unwrap().unwrap().index
-}
-
 #[test]
 fn the_state_is_the_rooms_own_while_gaps_are_open() {
     for_seeds(40, |case| {
-        play(case, |server, model, last| {
-            // The gap may have let its server in. It then counts once a member cites it (ruling 3).
-            if !server.engine.status().heads.contains(&index_of(server, last))
-                && !server.view().is_in_room(model[last].event.sender().server_name()).unwrap()
-            {
-                return;
-            }
+        play(case, |server, model| {
+            let view = server.view();
+            let is_placed = |id: &&OwnedEventId| view.is_in_graph(model[*id].event.hash()).unwrap();
+            let placed =
+                model.order.iter().filter(|id| model[*id].accepted).rfind(is_placed).unwrap();
             let state = server.whole(model, server.engine.status().state.known());
-            assert_eq!(model.numbers(&state), model.numbers(&model[last].after));
+            assert_eq!(model.numbers(&state), model.numbers(&model[placed].after));
         });
     });
 }
@@ -85,7 +77,7 @@ fn the_state_is_the_rooms_own_while_gaps_are_open() {
 #[test]
 fn no_server_is_given_a_message_that_it_may_not_read_while_gaps_are_open() {
     for_seeds(40, |case| {
-        play(case, |server, model, _| {
+        play(case, |server, model| {
             for (number, id) in model.order.iter().enumerate() {
                 for user in USERS.into_iter().filter(|_| model[id].event.state_key().is_none()) {
                     let is_given = server.serves(user.split_once(':').unwrap().1, id);
@@ -126,10 +118,11 @@ fn a_join_counts_though_whoever_lifted_the_ban_was_demoted_after_a_gap() {
     model.add(message(FOUNDER, "Lost"));
     let demotion = model.add(model.levels(FOUNDER, json!({})));
     server.push(&model, &demotion);
-    server.supply_state(&model, &demotion);
+    server.hears_and_gives_up(&model, &demotion, &model[&demotion].before, "hub");
 
     let join = model.add(member(bo, bo, "join"));
     server.push(&model, &join);
+    server.fetch_all(&model);
 
     assert_eq!(server.whole(&model, server.engine.status().state.known()), model[&join].after);
 }

@@ -66,7 +66,7 @@ fn two_servers_agree_on_a_join_that_cites_power_levels_whose_parent_is_lost() {
     for mut server in [earlier, later] {
         [&join, &merge].iter().for_each(|id| server.push(&model, id));
         server.offer(model[&levels].event.clone(), Arrival::Fetched).unwrap();
-        assert!(server.is_told_state(&model, &join, &model[&join].before, "far"));
+        server.hears_and_gives_up(&model, &join, &model[&join].before, "far");
 
         for _ in 0..20 {
             server.engine.set_aside(&levels).unwrap();

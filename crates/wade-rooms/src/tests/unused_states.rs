@@ -176,7 +176,7 @@ fn a_members_word_beside_our_join_decides_no_reading_and_is_replaced_by_a_witnes
     lie.retain(|(_, key), _| key != "@bo:far");
     server.push(&model, &said);
 
-    assert!(server.is_told_state(&model, &said, &lie, "far"));
+    assert!(server.has_taken_state(&model, &said, &lie, "far"));
     assert_eq!(server.known_before(&model, &said), None);
     server.ask_a_witness(&model);
 

@@ -46,7 +46,6 @@ pub use self::{
     made_up::MadeUp,
     redaction::Shown,
     told_states::{
-        arbiters::StateBehindGap,
         peer_state::{Lacking, StateIds},
         standing::MAX_MODERATORS,
         supplied::CommonDescendant,

@@ -153,9 +153,10 @@ impl EventMeta {
     /// The state after an event in the graph, if the one [before it](Self::state_for_reading) is known.
     pub fn state_after_for_reading(&self) -> Option<RoomState> {
         match self.under_full_state.map(|it| (it.after, self.grounds.full)) {
-            Some((after, FullGround::Known) | (_, FullGround::Edited { after, .. })) => {
-                Some(RoomState::Full(declared_full(after)))
-            }
+            Some(
+                (after, FullGround::Known | FullGround::LacksAParent)
+                | (_, FullGround::Edited { after, .. }),
+            ) => Some(RoomState::Full(declared_full(after))),
             Some((_, FullGround::Unknown { .. })) => None,
             None => (self.provisional)
                 .filter(|_| self.grounds.partial == PartialGround::FollowsJoin)

@@ -67,6 +67,9 @@ pub enum FullGround {
     Edited { before: State, after: State },
     /// It rests on guesses, of which the latest came to count at this row.
     Unknown { since: LogIndex },
+    /// Its result is the room's, and follows from those parents that have a state. Its descendants are read
+    /// by that. But its own sender has built on more, so the event itself is not.
+    LacksAParent,
 }
 
 impl Grounds {
@@ -81,7 +84,7 @@ impl Grounds {
         } = self;
         let unedited = match full {
             FullGround::Edited { before, after } => Some([before, after]),
-            FullGround::Known | FullGround::Unknown { .. } => None,
+            FullGround::Known | FullGround::Unknown { .. } | FullGround::LacksAParent => None,
         };
         unedited.into_iter().flatten().chain(told)
     }

@@ -27,7 +27,7 @@ use crate::membership::{
 };
 
 /// How many servers are asked in a round, and how many of them settle the matter at once.
-const PANEL: usize = 5;
+pub(super) const PANEL: usize = 5;
 const ENOUGH: usize = 3;
 /// With fewer to confirm it, a join is watched for so many times our timeout.
 const WATCH: u32 = 15;
@@ -36,7 +36,7 @@ const WAIT_FOR_WITNESSES: u32 = 8;
 /// Or for this many, if the room may be in working order and our users could not return by themselves.
 const WAIT_IN_A_CLOSED_ROOM: u32 = 360;
 const LONGEST_PAUSE: Duration = Duration::from_hours(1);
-const FIRST_BYTE: Duration = Duration::from_secs(45);
+pub(super) const FIRST_BYTE: Duration = Duration::from_secs(45);
 /// How many of our users are brought along, and how many changes to each are looked through.
 const MAX_MEMBERS: usize = 1000;
 const MAX_CHANGES: usize = 16;
@@ -274,23 +274,22 @@ impl Remote {
             return leave_all(room, event, &members).await;
         }
         // The first of them ends this watch, and drops the others from our state.
-        let (remote, room) = (self.clone(), room.clone());
-        let all = async move {
-            let mut begun = Vec::new();
-            for join in joins {
-                // A leave from here on overtakes the join. The deniers chose how long we took till now.
-                let (began, user) = (remote.begin_join(&join).await?, join.user.clone());
-                if room.read(move |view| view.is_joined(&user)).await? {
-                    begun.push((began, join));
-                } else {
-                    remote.end_join(&join, began, None).await?;
-                }
+        joined(spawn(self.clone().make_joins_again(room.clone(), joins))).await
+    }
+
+    pub(super) async fn make_joins_again(self, room: Room, joins: Vec<BegunJoin>) -> Result<()> {
+        let mut begun = Vec::new();
+        for join in joins {
+            // A leave from here on overtakes the join. The peers chose how long we took till now.
+            let (began, user) = (self.begin_join(&join).await?, join.user.clone());
+            if room.read(move |view| view.is_joined(&user)).await? {
+                begun.push((began, join));
+            } else {
+                self.end_join(&join, began, None).await?;
             }
-            let resumed =
-                join_all(begun.into_iter().map(|(at, join)| remote.resume(join, at, None))).await;
-            resumed.into_iter().collect()
-        };
-        joined(spawn(all)).await
+        }
+        let resumed = join_all(begun.into_iter().map(|(at, join)| self.resume(join, at, None)));
+        resumed.await.into_iter().collect()
     }
 
     async fn prospect(
@@ -340,7 +339,7 @@ async fn confirm_despite(
     Ok(())
 }
 
-async fn our_members(room: &Room) -> Result<Vec<Arc<Event>>> {
+pub(super) async fn our_members(room: &Room) -> Result<Vec<Arc<Event>>> {
     Ok(room.read(|view| view.members_on(&view.status().us, MAX_MEMBERS)).await?)
 }
 
@@ -399,7 +398,7 @@ fn rests_on(view: &View, terms: &Terms, join: &Event) -> Result<bool> {
 
 /// Whether `terms` cite a member event of the user that we have not seen. It may be a kick, which
 /// joining again would undo. We cannot fetch it from outside, but we know how many others a join cites.
-fn is_news_to_us(view: &View, terms: &Terms, member: &Event) -> Result<bool> {
+pub(super) fn is_news_to_us(view: &View, terms: &Terms, member: &Event) -> Result<bool> {
     if view.find_in_slot(&terms.auth_events, Slot::member(member.sender()))?.is_some() {
         return Ok(false);
     }

@@ -51,6 +51,8 @@ pub(super) struct Search {
     pub(super) tried: Vec<OwnedServerName>,
     pub(super) outstanding: Vec<OwnedServerName>,
     pub(super) first_denied: Option<Instant>,
+    /// Whether the state before its child has been asked for.
+    pub(super) is_stranded: bool,
     /// The servers that should have the event, and have yet to deny it.
     holders: Vec<OwnedServerName>,
     /// How many requests for the event alone have ended.
@@ -76,6 +78,7 @@ impl Search {
             tried,
             outstanding,
             first_denied: None,
+            is_stranded: false,
             last_resorts: 0,
         };
         // A parent may be queued behind its sender's previous transaction, and then have its own.
@@ -117,7 +120,7 @@ impl Search {
     /// One that is silent may be restarting, and is awaited until the search is hopeless.
     pub(super) fn is_lost(&self, now: Instant, members: usize) -> bool {
         let is_denied = self.holders.is_empty() && self.first_denied.is_some();
-        self.want.needed_as == NeededAs::Parent
+        self.want.needed_as != NeededAs::Hole
             && (is_denied && self.asked_in_vain >= members.min(ROUND) || self.is_hopeless(now))
     }
 

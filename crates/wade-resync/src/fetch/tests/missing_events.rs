@@ -486,9 +486,9 @@ fn a_parent_is_lost_after_a_round_of_denials_but_not_while_its_origin_is_silent(
             }
         }
 
-        let lost_by = |time| story.gaps.lost_parents(time, &story.sources);
+        let lost_by = |time| story.gaps.lost(time, &story.sources);
         assert_eq!(lost_by(story.now).is_empty(), is_origin_silent);
-        assert_eq!(lost_by(story.now + STRANDING), [(event("parent"), server("origin"))]);
+        assert_eq!(lost_by(story.now + STRANDING), [(event("parent"), true)]);
     }
 }
 

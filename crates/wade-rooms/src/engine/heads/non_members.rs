@@ -104,10 +104,17 @@ impl Engine {
         Ok(self.heads.indexes().next().is_some()
             && !self.heads.behind().contains(&event.hash())
             && (mode != AuthMode::Full || current != result.before)
-            && (!self.lets_in(mode, current, event)?
-                || mode == AuthMode::Full
-                    && self.is_guessed_message(event)?
-                    && self.is_stale_guess(result.before, current)?))
+            && !self.lets_in(mode, current, event)?)
+    }
+
+    /// Whether `event` is a message that is set aside, and has only a member's word for its state. That may be
+    /// stale and undo a ban. An older database has some from after our join, by servers that are in the room.
+    pub(crate) fn is_set_aside_on_a_guess(&mut self, event: &Event) -> Result<bool> {
+        let meta = self.buffer.meta(event.index)?;
+        Ok(meta.supplied_state.is_some()
+            && meta.grounds.told.is_none()
+            && event.state_key().is_none()
+            && self.buffer.is_from_outside(event.index)?)
     }
 
     /// Spares a re-authorization the resolution of its `heads` for nearly every event.
@@ -211,7 +218,7 @@ impl Engine {
             let tip = self.buffer.event(tip)?;
             // One that was readmitted just now may descend from it.
             if self.tips.lasting().server_of(tip.hash()).is_some()
-                && !self.is_guessed_message(&tip)?
+                && !self.is_set_aside_on_a_guess(&tip)?
                 && (self.has_server_of(state, &tip)?
                     || (self.follows_a_head(&tip)?
                         || self.enters_as_it_would_now(state, &tip)?

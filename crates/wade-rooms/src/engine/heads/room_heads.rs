@@ -181,7 +181,12 @@ impl Predecessors {
                         unvisited.extend(parents(&*buffer.event(index)?));
                     }
                 }
-                None => found.not_in_graph.push(hash),
+                None => {
+                    found.not_in_graph.push(hash);
+                    if stored.is_none_or(|(_, meta)| mode.auth_result(&meta).is_none()) {
+                        unvisited.extend(buffer.passed_through.get(&hash).into_iter().flatten());
+                    }
+                }
             }
         }
         Ok(found)
@@ -237,14 +242,6 @@ impl Heads {
 
     pub(crate) fn with_states(&self) -> impl Iterator<Item = (EventIndex, State)> {
         self.indexes().zip(self.states())
-    }
-
-    /// The other heads are taken to descend from these.
-    pub(crate) fn give_up(&mut self, heads: &[EventIndex]) {
-        self.states.retain(|head, _| !heads.contains(head));
-        if self.own.extract_if(.., |own| heads.contains(own)).count() > 0 {
-            self.own.extend(self.states.keys());
-        }
     }
 
     pub(crate) fn merge(&self) -> Merge {

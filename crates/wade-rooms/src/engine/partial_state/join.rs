@@ -265,6 +265,7 @@ impl Engine {
         }
         let boundary = self.log.join_boundary();
         self.clear_shelf();
+        self.absent = Default::default();
         self.pending.start_over(|event| boundary.is_after(event));
         self.resume_asking_for_assumed_states()?;
         self.unlist_unproven();

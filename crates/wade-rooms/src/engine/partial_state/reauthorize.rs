@@ -342,15 +342,8 @@ impl Engine {
                 return self.keep_outside(&event);
             }
         }
-        if counts
-            && !is_behind
-            && reauth.heads.indexes().next().is_some()
-            && self.is_guessed_message(&event)?
-        {
-            let Some(current) = self.state_so_far(reauth)? else { return Ok(()) };
-            if self.is_stale_guess(auth_result.before, current)? {
-                return self.keep_outside(&event);
-            }
+        if counts && !is_behind && self.is_set_aside_on_a_guess(&event)? {
+            return self.keep_outside(&event);
         }
         if counts || is_behind {
             if counts
@@ -376,7 +369,6 @@ impl Engine {
                 let after = Basis::firm(auth_result.after);
                 reauth.heads.add(row.event, after, self.author(&event), &predecessors);
             }
-            self.drop_outlived(&mut reauth.heads, &event, row.log_index)?;
             if *event.kind() == TimelineEventType::RoomPowerLevels {
                 reauth.before_new_levels = Some(auth_result.before);
             }
@@ -447,7 +439,7 @@ impl Engine {
         if let Some(supplied_state) = meta.supplied_state {
             return Ok(Before::Known(supplied_state));
         }
-        let states = match self.parents(AuthMode::Full, event)? {
+        let states = match self.parents_with_a_say(event)? {
             Some(parents) => Some(parents.states),
             None => self.sealed_parents(event)?,
         };

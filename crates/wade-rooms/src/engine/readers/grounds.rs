@@ -23,6 +23,8 @@ enum Inherited {
         since: LogIndex,
     },
     Known(State),
+    /// Those that have a say have known states, and some other has none.
+    LacksAParent,
 }
 
 impl Engine {
@@ -47,7 +49,9 @@ impl Engine {
                 (inherited, grounds.settled_until) = self.inherited(event, result.before)?;
                 grounds.full = self.full_ground(event, inherited, result, row)?;
                 grounds.known_ancestor = match grounds.full {
-                    FullGround::Unknown { .. } => self.known_ancestor_of(event)?,
+                    FullGround::Unknown { .. } | FullGround::LacksAParent => {
+                        self.known_ancestor_of(event)?
+                    }
                     _ => None,
                 };
                 self.list_if_guess(event.index, grounds.full, row);
@@ -93,6 +97,7 @@ impl Engine {
             None => inherited,
         };
         let before = match (inherited, meta.grounds.told) {
+            (Inherited::LacksAParent, _) => return Ok(FullGround::LacksAParent),
             (Inherited::Known(state), _) | (_, Some(state)) => state,
             // Its parents have expired or are sealed, and it keeps the state that it had.
             (Inherited::Nothing, None) if meta.under_full_state.is_some() => {
@@ -126,6 +131,19 @@ impl Engine {
         })
     }
 
+    /// Whether more is known of the state before `event` than when it was authorized. Its parents' results
+    /// resolve to `derived`.
+    pub(crate) fn has_better_grounds(&mut self, event: &Event, derived: State) -> Result<bool> {
+        let grounds = self.buffer.meta(event.index)?.grounds;
+        Ok(match (grounds.full, self.inherited(event, derived)?.0) {
+            (FullGround::Unknown { .. }, Inherited::Known(_) | Inherited::LacksAParent) => true,
+            (FullGround::LacksAParent, _) => {
+                self.sources_of(event)?.is_some_and(|it| !it.lacks_a_parent)
+            }
+            _ => false,
+        })
+    }
+
     /// With it comes the row before which guesses are settled for `event`.
     fn inherited(
         &mut self,
@@ -134,7 +152,9 @@ impl Engine {
     ) -> Result<(Inherited, Option<LogIndex>)> {
         let own = self.buffer.meta(event.index)?;
         let (mut parents, mut settled_until) = (Vec::new(), own.grounds.settled_until);
-        for parent in event.prev_events() {
+        let is_bridge = self.is_bridge(event);
+        let sources = if is_bridge { self.sources_of(event)? } else { None };
+        for parent in sources.as_ref().map_or(event.prev_events(), |it| &it.usable) {
             let parent = self.buffer.find_meta(parent)?;
             let Some((parent, result)) = parent.and_then(|it| Some((it, it.1.under_full_state?)))
             else {
@@ -149,7 +169,7 @@ impl Engine {
         let row = own.log_index.unwrap_or(self.log.end());
         for ((index, parent), mut state) in parents {
             match parent.grounds.full {
-                FullGround::Known => has_ours = true,
+                FullGround::Known | FullGround::LacksAParent => has_ours = true,
                 FullGround::Edited { after, .. } => (state, has_edited) = (after, true),
                 FullGround::Unknown { since } => {
                     // No head stood for such a parent, so its guess counts only from here.
@@ -170,7 +190,11 @@ impl Engine {
             settled_until = settled_until.max(self.settlement_behind(event, since)?);
         }
         let inherited = match latest_guess.filter(|&since| Some(since) >= settled_until) {
+            _ if sources.as_ref().is_some_and(|it| it.awaits_a_parent) => {
+                Inherited::Unknown { since: row }
+            }
             Some(since) => Inherited::Unknown { since },
+            None if sources.is_some_and(|it| it.lacks_a_parent) => Inherited::LacksAParent,
             None if !has_edited => Inherited::Known(derived),
             // A witness's word holds on its own branch. If it still differs once that is merged with
             // ours, it would decide who reads in the whole room, and for good.

@@ -148,7 +148,7 @@ impl Engine {
         // no head under any state, so it must not keep them from what follows that join.
         let may_be_passed = is_ours
             && (!self.buffer.meta(event.index)?.below_join
-                || self.last_bridge().is_some()
+                || self.has_bridges()
                 || self.buffer.is_from_outside(event.index)?);
         self.keep_if_one_peer_rejects(event)?;
         let (is_final, held) =

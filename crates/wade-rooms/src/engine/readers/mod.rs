@@ -3,5 +3,4 @@
 mod grounds;
 pub(super) mod held_restrictions;
 pub(super) mod known_ancestors;
-pub(crate) mod lost_parents;
 pub(super) mod withheld;

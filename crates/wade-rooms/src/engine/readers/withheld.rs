@@ -18,11 +18,11 @@ pub(crate) fn withheld_field(message: EventIndex) -> String {
     format!("early readers {}", message.0)
 }
 
-/// Whether `message` may be from before a history visibility that replaced one which we do not hold. An
+/// Whether a message may be from before a history visibility that replaced one which we do not hold. An
 /// open room then shows it without its state only if it is known to follow an event that has one.
-pub(crate) fn may_predate(message: &Event, setting: &Event, of_setting: &EventMeta) -> bool {
-    message.depth() < may_be_secret_below(setting)
-        && of_setting.state_for_reading().known().is_none()
+/// Its own depth is only a claim, and a fork may be of any length.
+pub(crate) fn may_predate(setting: &Event, of_setting: &EventMeta) -> bool {
+    may_be_secret_below(setting) > 0 && of_setting.state_for_reading().known().is_none()
 }
 
 #[derive(Serialize)]
@@ -59,7 +59,7 @@ impl Engine {
     pub(crate) fn withholds_without_state(&mut self, message: &Event) -> Result<bool> {
         Ok(self.holds_a_restriction_on_us()
             || !self.buffer.meta(message.index)?.grounds.lacks_no_ancestor
-                && (!self.is_open()? || self.may_predate_the_setting(message)?))
+                && (!self.is_open()? || self.may_predate_the_setting()?))
     }
 
     /// Whether an event that has no final verdict may put one of our users out, or undo their join.
@@ -68,9 +68,9 @@ impl Engine {
         lists.iter().any(|it| it.has_a_closing() || it.has_a_removal_on(us))
     }
 
-    pub(crate) fn may_predate_the_setting(&mut self, message: &Event) -> Result<bool> {
+    pub(crate) fn may_predate_the_setting(&mut self) -> Result<bool> {
         let setting = self.state().event(&self.buffer, StateEventType::RoomHistoryVisibility)?;
-        setting.map_or(Ok(false), |it| Ok(may_predate(message, &it, &self.buffer.meta(it.index)?)))
+        setting.map_or(Ok(false), |it| Ok(may_predate(&it, &self.buffer.meta(it.index)?)))
     }
 
     fn was_withheld(&self, message: EventIndex) -> Result<bool> {

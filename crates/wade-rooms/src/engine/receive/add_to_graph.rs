@@ -129,7 +129,10 @@ impl Engine {
         self.settle_anchors(event)?;
         self.buffer.unmark_from_outside(event.index)?;
         self.tips.remove(event.hash());
-        if mode == AuthMode::Full && self.fill_children_of(event)? && self.reauth.is_under_way() {
+        if mode == AuthMode::Full
+            && (self.fill_children_of(event)? | self.correct_bridges_from(event)?)
+            && self.reauth.is_under_way()
+        {
             // Its descendants stand for it only once their states have been corrected.
             self.heads.forget_behind(event.hash());
         }
@@ -165,15 +168,14 @@ impl Engine {
         if mode == AuthMode::Full {
             self.check_states_used_by(event)?;
             self.suspect_states_behind_verdict(event, forbidden_by)?;
-            self.drop_losers_of_races_with(event)?;
             self.note_parent_of_outsider(event);
             self.check_bridges_from(event)?;
-            self.restore_outlived_if_crossed(event)?;
         }
         let (id, parents, verdict) = (event.id(), event.prev_events(), auth_result.verdict);
         tracing::debug!(%id, ?parents, ?verdict, shown = ?is_shown, below_join, "added an event to the graph");
         self.shelf_quota.refund(event.index);
         self.unshelve_children_of(event)?;
+        self.absent.forget(event.hash());
         self.pending.in_graph(event.id());
         self.settle_restriction(event, verdict)?;
         Ok(auth_result)
@@ -276,13 +278,7 @@ impl Engine {
             let author = self.author(event);
             self.heads.add(event.index, after, author, &predecessors);
         }
-        if self.mode() != AuthMode::Full {
-            return Ok(());
-        }
-        let mut heads = self.heads.take();
-        let outcome = self.drop_outlived(&mut heads, event, self.log.end());
-        *self.heads = heads;
-        outcome
+        Ok(())
     }
 
     pub(crate) fn author(&self, event: &Event) -> Author {

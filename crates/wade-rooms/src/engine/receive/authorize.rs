@@ -211,6 +211,15 @@ impl Engine {
         Ok(parents)
     }
 
+    /// The same under full state, where `event` may have [gone ahead](super::absent_parents) of some.
+    pub(crate) fn parents_with_a_say(&mut self, event: &Event) -> Result<Option<Parents>> {
+        if let Some(all) = self.parents(AuthMode::Full, event)? {
+            return Ok(Some(all));
+        }
+        let sources = self.sources_of(event)?.filter(|it| !it.usable.is_empty());
+        sources.map_or(Ok(None), |it| self.parents_among(AuthMode::Full, &it.usable))
+    }
+
     pub(crate) fn parents_among(
         &mut self,
         mode: AuthMode,

@@ -196,9 +196,7 @@ impl Engine {
             return Ok(true);
         }
         Ok(match self.is_open()? {
-            true => {
-                !self.may_predate_the_setting(message)? || self.follows_a_known_state(message)?
-            }
+            true => !self.may_predate_the_setting()? || self.follows_a_known_state(message)?,
             false => {
                 !self.holds_a_restriction_on_us() && self.is_for_our_present_members(message)?
             }

@@ -1,10 +1,10 @@
-//! Showing the messages of a gap that [soft-failed](super::soft_failure) only because it was bridged.
+//! Showing the events of a gap that [soft-failed](super::soft_failure) only because it was bridged.
 //!
-//! Since the bridge, the current state has had the effects of all its ancestors, so each of them has been
+//! Since the bridge, the current state has had the effects of what follows the gap, so each event in it has been
 //! tested against what came after it. Once the gap is filled they are tested again, against the state from
 //! before the bridge. A gap may be of any length, so that takes as many turns as it needs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use roaring::RoaringBitmap;
 use wade_graph::{Event, Graph, Membership, Slot};
@@ -27,6 +27,9 @@ use crate::{
 pub(crate) struct FilledGaps {
     /// The rows to go back from, each with the row of the bridge that descends from it.
     unvisited: Saved<BTreeSet<(LogIndex, LogIndex)>>,
+    /// A long gap can be bridged several times, from its far end backwards. These are the rows of the bridges
+    /// that a way back has reached, each with the row of the first bridge that descends from it.
+    inner_bridges: Saved<BTreeMap<LogIndex, LogIndex>>,
     /// The numbers of the events that have been tested.
     visited: RoaringBitmap,
     last_bridge: LogIndex,
@@ -35,7 +38,18 @@ pub(crate) struct FilledGaps {
 impl FilledGaps {
     pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
         let unvisited = Saved::load(cache, "filled gaps")?;
-        Ok(Self { unvisited, visited: RoaringBitmap::new(), last_bridge: LogIndex::MIN })
+        let inner_bridges = Saved::load(cache, "inner bridges")?;
+        Ok(Self {
+            unvisited,
+            inner_bridges,
+            visited: RoaringBitmap::new(),
+            last_bridge: LogIndex::MIN,
+        })
+    }
+
+    /// The row of the first bridge that is known to descend from the one at `row`, or else that row.
+    pub(crate) fn outermost_bridge(&self, row: LogIndex) -> LogIndex {
+        self.inner_bridges.get(&row).copied().unwrap_or(row)
     }
 
     pub(crate) fn has_work(&self) -> bool {
@@ -46,6 +60,7 @@ impl FilledGaps {
 impl Part for FilledGaps {
     fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
         self.unvisited.save(cache, batch);
+        self.inner_bridges.save(cache, batch);
     }
 }
 
@@ -53,7 +68,10 @@ impl Engine {
     /// `parent` has turned up, and its child was added without it at the row `bridge`.
     pub(crate) fn reconsider_ancestors(&mut self, parent: &Event, bridge: LogIndex) -> Result<()> {
         let row = self.buffer.meta(parent.index)?.log_index;
-        if let Some(row) = row.filter(|_| self.has_soft_failed_since(bridge)) {
+        // What lies behind a later bridge may soft-fail yet.
+        if let Some(row) = row
+            && (self.has_soft_failed_since(bridge) || self.has_a_bridge_after(bridge)?)
+        {
             // A long gap has many bridges, and is not gone through again for each later one.
             if bridge < std::mem::replace(&mut self.filled_gaps.last_bridge, bridge) {
                 self.filled_gaps.visited.clear();
@@ -87,7 +105,7 @@ impl Engine {
         if bridge < self.horizon.kept_from || !self.filled_gaps.visited.insert(ancestor.event.0) {
             return Ok(());
         }
-        if let Some(message) = self.hidden_message(row)?
+        if let Some(message) = self.hidden_event(row)?
             && match then.state.full() {
                 Some(state) => {
                     let before = StateBeforeGap { row: bridge, state: state.state() };
@@ -98,7 +116,11 @@ impl Engine {
         {
             self.reconcile(&message, Finding::CurrentState { is_allowed: true })?;
         }
-        for parent in self.buffer.event(ancestor.event)?.prev_events() {
+        let ancestor = self.buffer.event(ancestor.event)?;
+        if self.is_bridge(&ancestor) && bridge < self.filled_gaps.outermost_bridge(row) {
+            self.filled_gaps.inner_bridges.insert(row, bridge);
+        }
+        for parent in ancestor.prev_events() {
             if let Some((index, meta)) = self.buffer.find_meta(parent)?
                 && let Some(row) = meta.log_index.filter(|&row| row >= bridge)
                 && !self.filled_gaps.visited.contains(index.0)

@@ -1,5 +1,6 @@
 //! Taking in an event: storing it, authorizing it, and adding it to the graph.
 
+pub(super) mod absent_parents;
 pub(super) mod add_to_graph;
 pub(super) mod auth_substitutes;
 pub(super) mod authorize;

@@ -81,6 +81,14 @@ pub(crate) struct Waiting {
     generations_behind: Option<u32>,
     /// It has waited for the heads to be fewer, or may have before a restart.
     pub(super) has_waited: bool,
+    /// It [waits no longer](super::stuck) for parents that we hold.
+    pub(super) may_go_ahead: bool,
+    /// A peer has told the state before it, which could not be used. So no other is asked.
+    pub(crate) was_told: bool,
+    /// Some parent holds it up no longer, though that is not in the graph.
+    has_absent_parent: bool,
+    /// What it waits for behind [parents that cannot be stored](super::absent_parents).
+    further_ancestors: BTreeSet<OwnedEventId>,
     is_needed: bool,
     /// An event that passes its own auth events descends from it.
     is_cited: bool,
@@ -290,6 +298,10 @@ impl Pending {
                 before: None,
                 generations_behind: None,
                 has_waited: false,
+                may_go_ahead: false,
+                was_told: false,
+                has_absent_parent: false,
+                further_ancestors: BTreeSet::new(),
                 is_needed: false,
                 is_cited: false,
                 is_waiting_for_state: false,
@@ -337,6 +349,7 @@ impl Pending {
         self.obsolete.extend(waiting.is_saved.then(|| waiting.event.hash()));
         self.deferred.iter_mut().for_each(|deferred| _ = deferred.remove(id));
         self.stop_waiting(&waiting.event);
+        self.stop_waiting_for(id, &waiting.further_ancestors);
     }
 
     /// Forgets what the events wait for, and has them all looked at again. Those that are now `old`
@@ -416,9 +429,17 @@ impl Pending {
     }
 
     pub(crate) fn stop_waiting(&mut self, waiter: &Pdu) {
-        for awaited in waiter.prev_events().iter().chain(waiter.auth_events()) {
+        self.stop_waiting_for(waiter.id(), waiter.prev_events().iter().chain(waiter.auth_events()));
+    }
+
+    fn stop_waiting_for<'a>(
+        &mut self,
+        waiter: &EventId,
+        events: impl IntoIterator<Item = &'a OwnedEventId>,
+    ) {
+        for awaited in events {
             let Some(waiters) = self.waiters.get_mut(awaited) else { continue };
-            waiters.remove(waiter.id());
+            waiters.remove(waiter);
             let Some(other) = waiters.first() else {
                 self.waiters.remove(awaited);
                 match self.holes.sought(awaited) {
@@ -428,9 +449,7 @@ impl Pending {
                 continue;
             };
             // Whoever fetches it asks about `cited_by`, which must therefore still be waiting.
-            if let Some(request) =
-                self.missing.get_mut(awaited).filter(|w| w.cited_by == waiter.id())
-            {
+            if let Some(request) = self.missing.get_mut(awaited).filter(|w| w.cited_by == waiter) {
                 request.cited_by = other.clone();
                 request.origin =
                     self.events.get(other).map_or(&request.origin, |w| &w.origin).clone();
@@ -505,9 +524,28 @@ impl Pending {
                 && self.waiters.get(parent).is_some_and(|waiters| waiters.contains(child))
                 && (waiting.is_waiting_for_state || !self.may_be_passed(parent))
         };
-        if !waiting.event.prev_events().iter().any(holds_it_up) {
+        if waiting.has_absent_parent || !waiting.event.prev_events().iter().any(holds_it_up) {
             self.look_again(child);
         }
+    }
+
+    pub(super) fn wake_for_any_parent(&mut self, id: &EventId) {
+        self.events.get_mut(id).into_iter().for_each(|waiting| waiting.has_absent_parent = true);
+    }
+
+    pub(super) fn note_further_ancestor(&mut self, id: &EventId, ancestor: &EventId) {
+        if let Some(waiting) = self.events.get_mut(id) {
+            waiting.further_ancestors.insert(ancestor.to_owned());
+        }
+    }
+
+    pub(super) fn let_go_ahead(&mut self, id: &EventId) {
+        self.events.get_mut(id).into_iter().for_each(|waiting| waiting.may_go_ahead = true);
+        self.look_again(id);
+    }
+
+    pub(crate) fn mark_told(&mut self, id: &EventId) {
+        self.events.get_mut(id).into_iter().for_each(|waiting| waiting.was_told = true);
     }
 
     pub(crate) fn look_again(&mut self, id: &EventId) {

@@ -15,7 +15,7 @@ use std::{
 
 use roaring::RoaringBitmap;
 use ruma::{EventId, OwnedServerName, ServerName};
-use wade_graph::{Event, EventIndex, Pdu, Verified};
+use wade_graph::{Event, EventHash, EventIndex, Pdu, Verified};
 use wade_store::Batch;
 
 use super::{intake::Arrival, quotas::weight};
@@ -182,10 +182,10 @@ impl Engine {
             } else if !self.pending.is_needed(id) && !self.shelf.has(index) {
                 return Ok(None);
             }
-            awaited.push(index);
+            awaited.push((EventHash::of(id).is_some_and(|it| self.absent.is_cut_off(it)), index));
         }
-        // They were stored from the newest to the oldest.
-        Ok(awaited.into_iter().min())
+        // They were stored from the newest to the oldest. One that is cut off may never move again.
+        Ok(awaited.into_iter().min().map(|(_, index)| index))
     }
 
     /// The oldest events stay, so that every gap goes on closing from its older end.
@@ -262,7 +262,7 @@ impl Engine {
         children.into_iter().try_for_each(|(_, child)| self.unshelve(child, &origin))
     }
 
-    fn unshelve(&mut self, index: EventIndex, origin: &ServerName) -> Result<()> {
+    pub(super) fn unshelve(&mut self, index: EventIndex, origin: &ServerName) -> Result<()> {
         if self.shelf.events.remove(index.0)
             && let Some(event) = self.stored_as_received(index)?
         {

@@ -162,13 +162,18 @@ impl Engine {
 
     /// The event in `row`, if it is a message that is accepted and hidden.
     pub(super) fn hidden_message(&mut self, row: LogIndex) -> Result<Option<Arc<Event>>> {
+        Ok(self.hidden_event(row)?.filter(|event| event.state_key().is_none()))
+    }
+
+    /// The same for any kind of event.
+    pub(super) fn hidden_event(&mut self, row: LogIndex) -> Result<Option<Arc<Event>>> {
         let row = self.buffer.log_row(row)?.filter(|row| row.display == Display::Hidden);
         let Some(event) = row.map(|row| self.buffer.event(row.event)).transpose()? else {
             return Ok(None);
         };
         let meta = self.buffer.meta(event.index)?;
         let is_accepted = meta.under_full_state.is_some() && !meta.is_rejected();
-        Ok((is_accepted && event.state_key().is_none()).then_some(event))
+        Ok(is_accepted.then_some(event))
     }
 }
 

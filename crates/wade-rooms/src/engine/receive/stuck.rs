@@ -1,7 +1,7 @@
 //! Going on without a pending event that gets no further (journal/long-gaps.md).
 //!
-//! Its descendants need nothing from it but a state, which a peer can supply. They are then
-//! [bridges](crate::engine::told_states::bridges), and what lies behind them is still sought.
+//! A descendant that has another parent [goes ahead](super::absent_parents) on that, and what lies behind it is
+//! still sought. The peers are asked for the state there too, since that may name events which lead back to ours.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
@@ -11,11 +11,12 @@ use wade_graph::{EventHash, Graph};
 use super::{pending::Waiting, quotas::weight};
 use crate::{
     Result,
+    ancestry::{self, Next},
     engine::{Engine, send::merge::moderators_in},
 };
 
 /// An honest gap closes within this many [reviews](Engine::review_waiting), unless it is huge. To
-/// fill it is better than to bridge it, since that takes nobody's word.
+/// fill it is better than to bridge it, since the state is then right at once.
 const PATIENCE: u8 = 8;
 /// With fewer events than this getting further between two reviews, no long gap is being filled.
 const FLOWING: usize = 100;
@@ -32,6 +33,19 @@ impl Engine {
             self.wait_for_state(&*self.buffer.event(index)?);
         }
         Ok(())
+    }
+
+    /// See [`crate::Room::waiting_for`].
+    pub(crate) fn waiting_for(&mut self, missing: &[OwnedEventId]) -> Result<Vec<OwnedEventId>> {
+        let mut children = BTreeSet::new();
+        for id in missing.iter().filter(|id| !self.is_lost(id)) {
+            children.extend(self.pending.children_of(id).into_iter().map(|(child, _)| child));
+        }
+        let mut stored = Vec::new();
+        for child in children {
+            stored.extend(self.buffer.find(&child)?.and(Some(child)));
+        }
+        Ok(stored)
     }
 
     /// Asks for the state before the newest descendant of `id`. A peer that has let the state before
@@ -93,7 +107,11 @@ impl Engine {
                 *known = its.min(known.clone());
             }
         }
-        let is_new = |(_, id): &(_, OwnedEventId)| !self.pending.boundary_events.contains_key(id);
+        first.values().try_for_each(|(_, id)| self.let_nearest_merge_go_ahead(id))?;
+        let is_new = |(_, id): &(_, OwnedEventId)| {
+            !self.pending.boundary_events.contains_key(id)
+                && self.pending.get(id).is_some_and(|it| !it.was_told)
+        };
         let oldest_first = BTreeSet::from_iter(first.into_values().filter(is_new));
         oldest_first.iter().take(ASKED_IN_A_REVIEW).for_each(|(_, id)| self.ask_for_state_at(id));
         // A few do no harm, and are better off in memory, where they are shown and passed on.
@@ -104,17 +122,42 @@ impl Engine {
         Ok(())
     }
 
+    /// Of `id` and its waiting ancestors, the nearest that has a parent in the graph waits no longer for the others.
+    fn let_nearest_merge_go_ahead(&mut self, id: &EventId) -> Result<()> {
+        let (mode, mut nearest) = (self.mode(), None);
+        ancestry::walk(&mut self.buffer, EventHash::of(id), |buffer, event, meta| {
+            if nearest.is_some() || mode.auth_result(meta).is_some() {
+                return Ok(Next::NoFurther);
+            }
+            for parent in event.prev_events() {
+                if buffer.find_meta(parent)?.is_some_and(|(_, it)| mode.auth_result(&it).is_some())
+                {
+                    nearest = Some(event.clone());
+                }
+            }
+            Ok(Next::Parents)
+        })?;
+        if let Some(event) = nearest {
+            self.unshelve(event.index, &self.author_or_us(&event))?;
+            self.pending.let_go_ahead(event.id());
+        }
+        Ok(())
+    }
+
     /// Whether the event lacks a parent, and the room would go on with the state before it.
     fn may_be_bridge(&mut self, event: EventHash) -> Result<bool> {
         let Some((index, meta)) = self.buffer.find_meta_of(event)? else { return Ok(false) };
         Ok(meta.supplied_state.is_none()
             && !meta.fails_auth_events
             && !self.is_bridged(event)
+            && !self.absent.is_cut_off(event)
             && self.parents(self.mode(), &*self.buffer.event(index)?)?.is_none())
     }
 
-    fn ask_for_state_at(&mut self, id: &EventId) {
-        if let Some(origin) = self.pending.get(id).map(|waiting| waiting.origin.clone()) {
+    pub(crate) fn ask_for_state_at(&mut self, id: &EventId) {
+        if let Some(origin) =
+            self.pending.get(id).filter(|it| !it.was_told).map(|it| it.origin.clone())
+        {
             self.pending.boundary_events.insert(id.to_owned(), origin);
         }
     }

@@ -62,6 +62,10 @@ impl Engine {
         }
     }
 
+    pub(crate) fn give_up_participation(&mut self) {
+        self.confirmation.refute();
+    }
+
     pub(crate) fn refute_join(&mut self, event: EventIndex) {
         if self.confirmation.unconfirmed() == Some(event) {
             self.confirmation.extend_to(event);

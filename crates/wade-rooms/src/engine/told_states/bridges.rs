@@ -1,8 +1,10 @@
-//! Bridges: events that were added to the graph with a peer's state, because a parent was missing.
+//! Bridges: events that were added to the graph while a parent was absent.
 //!
-//! That parent is still sought, and the peer-supplied state is used only until it turns up.
+//! That parent is still sought, and the bridge is authorized again when it turns up. Nearly all have the state
+//! of [their other parents](crate::engine::receive::absent_parents). A further join of ours may have a told one,
+//! and so may any bridge in an older database.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
 
 use ruma::ServerName;
 use serde::{Deserialize, Serialize};
@@ -11,39 +13,79 @@ use wade_store::rooms::LogIndex;
 
 use crate::{
     NeededAs, Result,
-    ancestry::{Descent, any_descends, parents},
+    ancestry::parents,
     engine::{Engine, receive::authorize::AuthMode},
 };
 
-/// How many earlier bridges are searched for one that descends from a later one.
-const MAX_TRACED: usize = 8;
+/// An older database lists here the heads that were taken for ancestors of a bridge, by that bridge.
+const OUTLIVED_FIELD: &str = "outlived heads";
 
-/// Each parent of a bridge, with the bridge. Boundary events are left out, since the state at their
-/// parents would rest on a peer's word too.
+/// The ancestors that each bridge was added without, each with the bridge.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Bridges(BTreeSet<(EventHash, EventIndex)>);
 
 impl Engine {
-    /// `event` is about to be added to the graph without its parents.
+    /// `event` is about to be added to the graph with a state that is told or assumed. The parents of a boundary
+    /// event are not sought, since their states would rest on a peer's word too.
     pub(crate) fn bridge(&mut self, event: &Event) {
+        let sought = parents(event).filter(|_| !self.is_boundary_event(event));
+        self.bridge_over(event, sought.collect());
+    }
+
+    /// `event` is about to be added to the graph without the `absent` ancestors.
+    pub(crate) fn bridge_over(&mut self, event: &Event, absent: Vec<EventHash>) {
         self.record_skip(event);
-        if !self.is_boundary_event(event) {
-            self.bridges.0.extend(parents(event).map(|parent| (parent, event.index)));
+        if !absent.is_empty() {
+            self.bridges.0.extend(absent.into_iter().map(|parent| (parent, event.index)));
         }
+    }
+
+    pub(crate) fn is_bridge_over(&self, child: EventIndex, parent: EventHash) -> bool {
+        self.bridges.0.contains(&(parent, child))
+    }
+
+    pub(crate) fn is_bridge(&self, event: &Event) -> bool {
+        parents(event).any(|parent| self.is_bridge_over(event.index, parent))
+    }
+
+    /// The ancestors that `child` was added without.
+    fn bridged_by(&self, child: &Event) -> BTreeSet<EventHash> {
+        let (mut unvisited, mut found) = (Vec::from_iter(parents(child)), BTreeSet::new());
+        while let Some(next) = unvisited.pop() {
+            if self.is_bridge_over(child.index, next) && found.insert(next) {
+                unvisited.extend(self.buffer.passed_through.get(&next).into_iter().flatten());
+            }
+        }
+        found
     }
 
     /// The parents of `child` may be owed to us, and a server that we know of only from its state
     /// may have them.
     pub(crate) fn seek_holes(&mut self, child: &Event, origin: &ServerName) -> Result<()> {
-        if self.is_boundary_event(child) {
-            return Ok(());
-        }
-        for parent in child.prev_events() {
-            if self.buffer.find(parent)?.is_some() {
-                self.request_parent(parent, child, origin)?;
-            } else if self.pending.get(parent).is_none() {
-                self.pending.seek(parent, self.request(NeededAs::Hole, child, origin));
+        for parent in self.bridged_by(child).iter().map(EventHash::event_id) {
+            if self.buffer.find(&parent)?.is_some() {
+                self.request_parent(&parent, child, origin)?;
+            } else if self.pending.get(&parent).is_none() {
+                self.pending.seek(&parent, self.request(NeededAs::Hole, child, origin));
             }
+        }
+        Ok(())
+    }
+
+    /// Keeps the heads of [`OUTLIVED_FIELD`] behind their bridges, as if they were parents of an absent parent.
+    /// To resolve one with its own future could undo what has happened since.
+    pub(crate) fn keep_outlived_heads_behind(&mut self) -> Result<()> {
+        let cache = self.cache();
+        let outlived: Option<BTreeMap<EventIndex, Vec<EventHash>>> =
+            cache.store.room_field(cache.number, OUTLIVED_FIELD)?;
+        for (bridge, heads) in outlived.into_iter().flatten() {
+            for parent in parents(&*self.buffer.event(bridge)?) {
+                let stored = self.buffer.find_meta_of(parent)?;
+                if stored.is_none_or(|(_, meta)| meta.under_full_state.is_none()) {
+                    self.buffer.passed_through.entry(parent).or_default().extend(&heads);
+                }
+            }
+            self.buffer.batch.remove_room_field(self.buffer.cache.number, OUTLIVED_FIELD);
         }
         Ok(())
     }
@@ -85,16 +127,13 @@ impl Engine {
 
     /// `child` leaves the graph, so its parents are of no more use.
     pub(crate) fn forget_bridge(&mut self, child: &Event) {
-        if self.outlived.contains_key(&child.index) {
-            self.outlived.remove(&child.index);
-        }
-        for id in child.prev_events() {
-            if let Some(parent) = EventHash::of(id)
-                && self.bridges.0.contains(&(parent, child.index))
-            {
-                self.bridges.0.remove(&(parent, child.index));
-                if !self.is_bridged(parent) {
-                    self.pending.give_up_hole(id);
+        for parent in self.bridged_by(child) {
+            self.bridges.0.remove(&(parent, child.index));
+            if !self.is_bridged(parent) {
+                self.pending.give_up_hole(&parent.event_id());
+                self.absent.stop_awaiting(parent);
+                if self.buffer.passed_through.contains_key(&parent) {
+                    self.buffer.passed_through.remove(&parent);
                 }
             }
         }
@@ -103,29 +142,6 @@ impl Engine {
     /// Whether a child of `parent` was added to the graph without it.
     pub(crate) fn is_bridged(&self, parent: EventHash) -> bool {
         self.bridged_children(parent).next().is_some()
-    }
-
-    pub(crate) fn last_bridge(&self) -> Option<EventIndex> {
-        self.bridges.0.iter().map(|&(_, child)| child).max()
-    }
-
-    /// Those of the `most` recent bridges that precede `row` in its participation, and still lack a parent.
-    pub(crate) fn open_bridges_before(
-        &mut self,
-        row: LogIndex,
-        most: usize,
-    ) -> Result<Vec<Arc<Event>>> {
-        let bridges = BTreeSet::from_iter(self.bridges.0.iter().map(|&(_, child)| child));
-        let (earlier, mut open) = (LogIndex::start_of(row.participation())..row, Vec::new());
-        for &bridge in bridges.iter().rev().take(most) {
-            let bridge = self.buffer.event(bridge)?;
-            if self.buffer.meta(bridge.index)?.log_index.is_some_and(|it| earlier.contains(&it))
-                && self.parents(AuthMode::Full, &bridge)?.is_none()
-            {
-                open.push(bridge);
-            }
-        }
-        Ok(open)
     }
 
     /// The row of the first bridge that may still lack an ancestor. Those before it have all theirs,
@@ -142,6 +158,21 @@ impl Engine {
         Ok(spans.into_iter().rev().fold(LogIndex::MAX, earlier))
     }
 
+    pub(crate) fn has_bridges(&self) -> bool {
+        !self.bridges.0.is_empty()
+    }
+
+    pub(crate) fn has_a_bridge_after(&mut self, row: LogIndex) -> Result<bool> {
+        for child in
+            BTreeSet::from_iter(self.bridges.0.iter().map(|&(_, child)| child)).into_iter().rev()
+        {
+            if self.buffer.meta(child)?.log_index > Some(row) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     fn bridged_children(&self, parent: EventHash) -> impl Iterator<Item = EventIndex> {
         let range = self.bridges.0.range((parent, EventIndex(0))..=(parent, EventIndex(u32::MAX)));
         range.map(|&(_, child)| child)
@@ -151,7 +182,8 @@ impl Engine {
     pub(crate) fn check_bridges_from(&mut self, parent: &Event) -> Result<()> {
         let children = BTreeSet::from_iter(self.bridged_children(parent.hash()));
         for &child in &children {
-            if let Some(row) = self.first_row_to_follow(child)? {
+            if let Some(own) = self.buffer.meta(child)?.log_index {
+                let row = self.filled_gaps.outermost_bridge(own);
                 self.reconsider_ancestors(parent, row)?;
                 // Until now we could not tell what a change of the levels in the gap descends from.
                 if let Some(then) = self.buffer.log_row(row)?.and_then(|row| row.state.full()) {
@@ -160,45 +192,58 @@ impl Engine {
                 }
             }
         }
-        self.check_bridges(children)
+        children.into_iter().try_for_each(|child| self.replace_told_state(child))
     }
 
-    /// The row of `bridge`, or of an earlier bridge that has turned out to descend from it. A long gap
-    /// can be bridged several times, from its far end backwards.
-    fn first_row_to_follow(&mut self, bridge: EventIndex) -> Result<Option<LogIndex>> {
-        let Some(own) = self.buffer.meta(bridge)?.log_index else { return Ok(None) };
-        if !self.has_soft_failed_since(own) {
-            return Ok(Some(own));
-        }
-        let mut earlier = BTreeSet::new();
-        for other in BTreeSet::from_iter(self.bridges.0.iter().map(|&(_, child)| child)) {
-            let row = self.buffer.meta(other)?.log_index.filter(|&row| row < own);
-            earlier.extend(row.map(|row| (row, other)));
-        }
-        let bridge = self.buffer.event(bridge)?;
-        for &(row, other) in earlier.iter().skip(earlier.len().saturating_sub(MAX_TRACED)) {
-            if any_descends(&mut self.buffer, [other], &bridge)? == Descent::Yes {
-                return Ok(Some(row));
-            }
-        }
-        Ok(Some(own))
-    }
-
-    /// For the end of a re-authorization, which passes such an event before it passes the parents.
-    pub(crate) fn check_all_bridges(&mut self) -> Result<()> {
-        self.check_bridges(self.bridges.0.iter().map(|&(_, child)| child).collect())
-    }
-
-    fn check_bridges(&mut self, children: BTreeSet<EventIndex>) -> Result<()> {
-        for child in children {
-            let event = self.buffer.event(child)?;
-            self.restore_outlived_if_filled(&event)?;
-            if self.buffer.meta(child)?.supplied_state.is_some()
-                && let Some(derived) = self.derive_now(AuthMode::Full, &event)?
+    /// `parent` has got a state, or is cut off. Has all authorized again that this changes, and says whether there is any.
+    pub(crate) fn correct_bridges_from(&mut self, parent: &Event) -> Result<bool> {
+        let mut has_changed = false;
+        for child in Vec::from_iter(self.bridged_children(parent.hash())) {
+            has_changed |= self.correct_derived_state(child)?;
+            // Those that `parent` does not lead to count again.
+            if self.buffer.passed_through.contains_key(&parent.hash())
+                && self.buffer.meta(child)?.supplied_state.is_some()
             {
-                let known = self.known_from_parents(&event, derived.state)?;
-                self.overrule_supplied_state(child, derived.state, known)?;
+                self.reauthorize_from_supplied(child)?;
             }
+        }
+        Ok(has_changed)
+    }
+
+    /// For the end of a re-authorization, which passes a bridge before it passes the parents that came late.
+    pub(crate) fn check_all_bridges(&mut self) -> Result<()> {
+        for child in BTreeSet::from_iter(self.bridges.0.iter().map(|&(_, child)| child)) {
+            self.replace_told_state(child)?;
+            self.correct_derived_state(child)?;
+        }
+        Ok(())
+    }
+
+    /// Says whether the parents of `bridge` now give another state.
+    fn correct_derived_state(&mut self, bridge: EventIndex) -> Result<bool> {
+        let (event, meta) = (self.buffer.event(bridge)?, self.buffer.meta(bridge)?);
+        let result = meta.under_full_state.filter(|_| meta.supplied_state.is_none());
+        let Some((result, parents)) = result.zip(self.parents_with_a_say(&event)?) else {
+            return Ok(false);
+        };
+        let derived = self.resolve_now(&parents.states)?;
+        let differs = !self.is_same_state(derived, result.before)?;
+        if differs {
+            self.note_correction();
+        }
+        if differs || self.has_better_grounds(&event, derived)? {
+            self.reauthorize_from_supplied(bridge)?;
+        }
+        Ok(differs)
+    }
+
+    fn replace_told_state(&mut self, bridge: EventIndex) -> Result<()> {
+        if self.buffer.meta(bridge)?.supplied_state.is_some()
+            && let event = self.buffer.event(bridge)?
+            && let Some(derived) = self.derive_now(AuthMode::Full, &event)?
+        {
+            let known = self.known_from_parents(&event, derived.state)?;
+            self.overrule_supplied_state(bridge, derived.state, known)?;
         }
         Ok(())
     }

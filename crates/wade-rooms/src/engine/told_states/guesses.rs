@@ -49,7 +49,11 @@ impl Engine {
     /// See [`crate::Room::settle_guesses`].
     pub(crate) fn settle_guesses(&mut self, until: LogIndex, heads: &[EventIndex]) -> Result<()> {
         let earlier = self.supplied.guesses.settled_until;
-        if until.participation() != self.log.participation() || Some(until) <= earlier {
+        // A parent that we hold may have a ban behind it, and no timer makes up for its say.
+        if until.participation() != self.log.participation()
+            || Some(until) <= earlier
+            || self.absent.has_unplaced()
+        {
             return Ok(());
         }
         for &guess in &*self.supplied.guesses.at.clone() {

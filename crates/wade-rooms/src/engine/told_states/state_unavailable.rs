@@ -51,12 +51,12 @@ impl Engine {
         if self.pending.get(id).is_some() {
             self.unshelve_children_of(&boundary_event)?;
         }
-        for (child, origin) in self.pending.children_of(id) {
+        for (child, _) in self.pending.children_of(id) {
             let stored = self.buffer.find_meta(&child)?;
             if stored
                 .is_some_and(|(_, meta)| meta.supplied_state.is_none() && !meta.fails_auth_events)
             {
-                self.pending.boundary_events.insert(child, origin);
+                self.ask_for_state_at(&child);
             }
         }
         self.give_up_on_unconfirmed_auth()

@@ -5,9 +5,9 @@ use crate::{
     full_state::full,
     tests::{
         history_states::{read_page, visibility},
-        latecomers::{ADA, MALLORY, ada_joins, chatter, room},
+        latecomers::{MALLORY, ada_joins, chatter, room},
         model::{FOUNDER, member, message},
-        visibility::{among_members, may_read, seen_by_ada},
+        visibility::seen_by_ada,
     },
 };
 
@@ -73,26 +73,4 @@ fn a_long_history_lacks_a_rejected_message_though_the_pages_giver_stands_by_it()
     let shown = server.shown(Display::Quiet);
     assert!(shown.contains(&reply));
     assert!(!shown.contains(&spam[0]), "known issue: a page's giver has a rejected message shown");
-}
-
-/// The guess is settled as after two minutes of silent witnesses.
-#[test]
-#[should_panic(expected = "known issue: a user reads past a ban on a settled guess")]
-fn a_user_does_not_read_past_a_ban_in_a_gap_though_the_witnesses_stay_silent() {
-    let (mut server, mut model) = among_members();
-    let stale = model.current();
-    model.add(member(FOUNDER, ADA, "ban"));
-    let across = model.add(message("@bo:far", "Across"));
-    server.push(&model, &across);
-    assert!(server.is_told_state(&model, &across, &stale, "far"));
-
-    server.settle_guesses();
-    let heads = server.view().head_ids(10).unwrap();
-    let secret = model.add_after(message("@bo:far", "Now that she is gone"), &heads, &[]);
-    server.push(&model, &secret);
-
-    assert!(model[&secret].before != stale);
-    let is_taken_for_known = server.known_before(&model, &secret) == Some(stale);
-    let reads = is_taken_for_known && may_read(&server, ADA, &secret);
-    assert!(!reads, "known issue: a user reads past a ban on a settled guess");
 }

@@ -3,5 +3,4 @@
 
 mod costs;
 mod leaks;
-mod states;
 mod waits;

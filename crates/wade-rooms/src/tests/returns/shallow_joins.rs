@@ -80,7 +80,7 @@ fn is_merged_across_a_gap(is_banned: bool) -> (Server, Model) {
     server.resync(&model);
     let merge = model.add(message(MALLORY, "Both"));
     server.push(&model, &merge);
-    assert!(server.is_told_state(&model, &merge, &model[&lost].before, "rogue"));
+    server.hears_and_gives_up(&model, &merge, &model[&lost].before, "rogue");
     server.engine.count_join(&join, server_name!("hub")).unwrap();
     server.run();
     (server, model)
@@ -139,7 +139,7 @@ fn a_member_cannot_keep_a_shallow_join_out_by_leaving_out_its_unban_too() {
     server.resync(&model);
     let merge = model.add(message(MALLORY, "Both"));
     server.push(&model, &merge);
-    assert!(server.is_told_state(&model, &merge, &model[&lost].before, "rogue"));
+    server.hears_and_gives_up(&model, &merge, &model[&lost].before, "rogue");
 
     server.engine.count_join(&join, server_name!("hub")).unwrap();
     server.run();

@@ -113,7 +113,7 @@ fn later_branches_that_lack_a_join_do_not_hide_that_a_message_follows_it() {
         model.add_after(message("@bo:far", "secret"), &[parents, vec![slow]].concat(), &[]);
     let reply = model.add_after(message(MALLORY, "quite"), std::slice::from_ref(&secret), &[]);
     [&secret, &reply].into_iter().for_each(|id| server.push(&model, id));
-    server.supply_state(&model, &secret);
+    server.give_up_on_missing();
 
     assert!(may_read(&server, DEE, &secret) && may_read(&server, DEE, &reply));
 }
@@ -208,7 +208,7 @@ fn a_message_without_a_state_is_kept_from_a_user_whom_a_mere_member_puts_into_th
 
     let mut told = model[&lie[0]].before.clone();
     told.extend(model.oracle.state_of([join]));
-    assert!(server.is_told_state(&model, &lie[0], &told, "far"));
+    server.hears_and_gives_up(&model, &lie[0], &told, "far");
     server.settle_guesses();
 
     assert!(may_read(&server, ADA, &secret) && !may_read(&server, DEE, &secret));
@@ -292,7 +292,7 @@ fn a_later_member_reads_on_a_settled_guess(settings: &[&str]) -> bool {
     }
     let parents = model.heads();
     let said = pass_a_gap(&mut server, &mut model, &parents);
-    assert!(server.is_told_state(&model, &said, &model[&said].before, "far"));
+    server.hears_and_gives_up(&model, &said, &model[&said].before, "far");
     server.send(&mut model, member(DEE, DEE, "join")).unwrap();
     assert!(!may_read(&server, DEE, &said));
 

@@ -1,7 +1,7 @@
 //! Which of our users may see an event (Client-Server API, "Room History Visibility").
 
 use ruma::{UserId, events::StateEventType};
-use wade_graph::{Event, EventIndex, HistoryVisibility, Membership, RoomState, Slot};
+use wade_graph::{EventIndex, HistoryVisibility, Membership, RoomState, Slot};
 use wade_store::rooms::{EventMeta, LogIndex};
 
 use super::{
@@ -103,7 +103,7 @@ impl View {
             || is_ahead && self.was_withheld(entry.event.index)?
         {
             return Ok(false);
-        } else if self.is_open()? && !self.may_predate_the_setting(&entry.event, &basis.meta)? {
+        } else if self.is_open()? && !self.may_predate_the_setting(&basis.meta)? {
             return Ok(true);
         }
         let (Before::Slow(ancestor) | Before::NeverTold(ancestor)) = basis.before else {
@@ -143,14 +143,14 @@ impl View {
     }
 
     /// See [`may_predate`]. The engine has looked at the parents of a message that it showed early.
-    fn may_predate_the_setting(&self, event: &Event, meta: &EventMeta) -> Result<bool> {
+    fn may_predate_the_setting(&self, meta: &EventMeta) -> Result<bool> {
         let follows_a_known_state = match meta.grounds.known_ancestor {
             Some(ancestor) => self.meta(ancestor)?.state_after_for_reading().is_some(),
             None => meta.shown_early.is_some() && !meta.was_set_aside,
         };
         let setting = self.status.state.event(self, StateEventType::RoomHistoryVisibility)?;
         let Some(setting) = setting.filter(|_| !follows_a_known_state) else { return Ok(false) };
-        Ok(may_predate(event, &setting, &self.meta(setting.index)?))
+        Ok(may_predate(&setting, &self.meta(setting.index)?))
     }
 
     /// Whether `user` had gone for good in the state `before` an event. The log does not say: we may

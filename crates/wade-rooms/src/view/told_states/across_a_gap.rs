@@ -1,12 +1,13 @@
 //! A peer's word fills only what we cannot know (ruling 9).
 //!
-//! Any member can send an event with a parent that does not exist, and have a second server name
-//! tell us the state before it. So that state is never taken as it is told. What it adds is replayed
+//! It is heard only on a state beside our join. But any member can backdate an event, and have a second server
+//! name tell us the state before it. So that state is not taken as it is told. What it adds is replayed
 //! onto our own state, and what it omits removes nothing.
 
 use ruma::{EventId, ServerName, api::Direction, events::StateEventType::RoomPowerLevels};
 use wade_graph::{
     AuthEvents, Change, Edits, Entry, Event, Graph, Prefix, Slot, State, cites, filled, resolve,
+    without_forbidden,
 };
 use wade_store::rooms::{Display, EventMeta, LogIndex};
 
@@ -14,11 +15,10 @@ use crate::{
     Error, Result, View,
     guesses::known_state_after,
     join_boundary::{own_state_after, seems_newer},
-    losers::without_losers,
     scratch::Scratch,
 };
 
-/// Among how many of the last rows a removed user's changes are sought.
+/// Among how many of the last rows, or of the last changes of one slot, a change is sought.
 const MAX_SEARCHED: usize = 256;
 
 impl View {
@@ -56,11 +56,8 @@ impl View {
                 too_new.insert(change.slot, change.old);
             }
         }
-        let mut theirs = told.edited(scratch, too_new)?;
+        let theirs = told.edited(scratch, too_new)?;
         let is_witness = source.map_or(Ok(false), |it| self.is_present_witness(it))?;
-        if !is_witness {
-            theirs = self.without_losers(scratch, theirs, ours)?;
-        }
         // What a guess has put into a parent's state does not bind a witness.
         let after = if is_witness { known_state_after } else { own_state_after };
         let (theirs, is_true_fork) = match &self.states_of_parents(event, after)?[..] {
@@ -164,23 +161,34 @@ impl View {
         self.latest_full_state()
     }
 
-    /// `state`, less the losers of the races that its additions to `other` had a part in.
-    pub(crate) fn without_losers(
+    /// `state`, with the entry of `present` wherever that forbids its own, unless that is merely an earlier entry of the same branch.
+    fn without_beaten(
         &self,
         scratch: &mut Scratch<'_>,
         state: State,
-        other: State,
+        present: State,
     ) -> Result<State> {
-        let added = other.diff(scratch, state, Prefix::ALL)?.into_iter().filter_map(|it| it.new);
-        let edits = without_losers(
-            scratch,
-            self.version(),
-            state,
-            added,
-            |_, event| Ok(known_state_after(&self.meta(event)?, self.row_of_join())),
-            |_, one, other| crate::ancestry::descends(self, one, other),
-        )?;
-        state.edited(scratch, edits)
+        let allowed = without_forbidden(scratch, self.version(), state, present, present)?;
+        let mut old = Edits::new();
+        for change in allowed.diff(scratch, state, Prefix::ALL)? {
+            if change.new.map_or(Ok(false), |it| self.was_made_on_top_of(change.old, it))? {
+                old.insert(change.slot, change.new);
+            }
+        }
+        allowed.edited(scratch, old)
+    }
+
+    /// Whether `entry` was in the state before `change`, or before an earlier change of that slot.
+    fn was_made_on_top_of(&self, mut change: Option<Entry>, entry: Entry) -> Result<bool> {
+        for _ in 0..MAX_SEARCHED {
+            let Some(Entry { slot, event, .. }) = change else { break };
+            let Some(result) = self.meta(event)?.under_full_state else { break };
+            if result.before.get(self, entry.slot)? == Some(entry) {
+                return Ok(true);
+            }
+            change = result.before.get(self, slot)?;
+        }
+        Ok(false)
     }
 
     /// Whether what `source` has `told` of the state before `event` may decide who reads. The state at our

@@ -1,7 +1,6 @@
 //! Judging a state that a peer has told, against what we hold and what others tell.
 
 mod across_a_gap;
-pub(super) mod arbiters;
 mod denials;
 mod doubtful_words;
 mod future_entries;
@@ -11,4 +10,3 @@ mod moderators;
 pub(super) mod peer_state;
 pub(super) mod standing;
 pub(super) mod supplied;
-mod undone;

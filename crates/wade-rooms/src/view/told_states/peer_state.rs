@@ -30,7 +30,7 @@ pub enum StateIds {
 
 impl StateIds {
     /// The events of the state that the peer has named.
-    pub(crate) fn named(&self) -> &BTreeSet<EventHash> {
+    pub fn named(&self) -> &BTreeSet<EventHash> {
         let (Self::Whole(events) | Self::Relative { added: events, .. }) = self;
         events
     }
@@ -176,7 +176,6 @@ impl View {
         let (differing, kept) = (changes.len(), ours.edited(scratch, dropped.clone())?);
         let mut edits = reconcile(scratch, self.version(), kept, theirs, trust)?;
         if trust == Trust::Stranger {
-            let regained = self.regained(ours, &at, &edits)?;
             for entry in Vec::from_iter(edits.values().flatten().copied()) {
                 // Or it could backdate a ban that came later.
                 let event = self.event(entry.event)?;
@@ -190,15 +189,6 @@ impl View {
             if let Some(present) = self.status.state.full() {
                 edits = allowed_on(scratch, self.version(), present.state(), edits)?;
             }
-            // It allowed these until a stale state took them, and we would differ from that peer for good.
-            edits.extend(regained);
-            let edited = kept.edited(scratch, edits.clone())?;
-            let edited = self.without_losers(scratch, edited, kept)?;
-            edits = kept
-                .diff(scratch, edited, Prefix::ALL)?
-                .iter()
-                .map(|it| (it.slot, it.new))
-                .collect();
         }
         let edits = Edits::from_iter(dropped.into_iter().chain(edits));
         let unsettled = changes.iter().filter(|change| !edits.contains_key(&change.slot));

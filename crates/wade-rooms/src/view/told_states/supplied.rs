@@ -30,12 +30,15 @@ impl View {
         Ok(self.meta(event)?.state_for_reading())
     }
 
-    /// Whether the state before `event` is a guess that the witnesses could not replace.
+    /// Whether the state before `event` lacks a parent's say, or is a guess that the witnesses could not replace.
     pub fn no_witness_can_tell(&self, event: EventIndex) -> Result<bool> {
         let meta = self.meta(event)?;
         let is_settled = |since| Some(since) < self.status.guesses.settled_until;
         Ok(!meta.has_known_full_state()
-            && matches!(meta.grounds.full, FullGround::Unknown { since } if is_settled(since)))
+            && match meta.grounds.full {
+                FullGround::Unknown { since } => is_settled(since),
+                ground => ground == FullGround::LacksAParent,
+            })
     }
 
     /// Whether the witnesses are yet to be heard on some guess.
