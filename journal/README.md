@@ -38,6 +38,7 @@ is the machine's load average.
 - [The state behind a join comes from peers](the-join-boundary.md)
 - [A fork that lasts is merged by a dummy event](merging-forks.md)
 - [An event from a server that is out of the room is no head](which-heads-count.md)
+- [After our join a state is derived, and nobody's word](derived-states.md)
 - [Ancestry is walked, and the walk may say "unknown"](walking-ancestry.md)
 - [What was hidden or redacted stays so](what-was-hidden-stays-so.md)
 - [Events decide who is in the room](who-is-in-the-room.md)

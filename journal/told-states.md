@@ -1,5 +1,7 @@
 # Which states may decide who reads
 
+Since [ruling 31](derived-states.md) this holds only for states at and beside a join. The arbiter is gone.
+
 ## The problem
 
 A state that we derived, a witness's word, a member's word and our own state standing in were all stored as "full". So a member's lie at an invented parent opened messages to later users (W32, W213) and

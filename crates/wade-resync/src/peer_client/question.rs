@@ -100,7 +100,8 @@ impl PeerClient {
         Ok(Answer { size, events })
     }
 
-    /// Tells the room if `pdu` is an event that it lacks, and that no key at hand verifies.
+    /// Tells the room if `pdu` is an event that it lacks, and that no key at hand verifies. Once the `search` has
+    /// failed any other refusal counts too, since the room may have built on the event all the same.
     async fn report_if_keyless(
         &self,
         id: &EventId,
@@ -111,11 +112,12 @@ impl PeerClient {
         if needed_as.is_some_and(|needed_as| needed_as != NeededAs::Hole)
             && let Ok(event) = verify::parse(self.room.version(), self.room.id(), pdu)
             && event.id() == id
-            && let [Err(Refused::KeyUnavailable { event, .. })] =
-                &self.clients.verifier.check(&self.way_in(), vec![event])[..]
+            && let parents = event.claimed().prev_events().to_vec()
+            && let is_change = event.listed().is_some()
+            && let [Err(why)] = &self.clients.verifier.check(&self.way_in(), vec![event])[..]
+            && (search == KeySearch::Failed || matches!(why, Refused::KeyUnavailable { .. }))
         {
-            let parents = event.claimed().prev_events().to_vec();
-            let event = Unstorable { parents, is_change: event.listed().is_some() };
+            let event = Unstorable { parents, is_change };
             self.room.report_keyless(id.to_owned(), event, search).await?;
         }
         Ok(())

@@ -171,12 +171,14 @@ fn a_withheld_parent_counts_when_it_comes_though_another_never_does() {
 }
 
 #[test]
-fn a_parent_on_an_old_branch_brings_nothing_into_a_supplied_state_that_our_own_forbids() {
+fn a_parent_on_an_old_branch_does_no_more_beside_an_invented_one_than_it_would_alone() {
     for comes_late in [false, true] {
         Scene::each(|mut scene| {
-            let truth = scene.state();
+            let (truth, head) = (scene.state(), scene.model.heads());
             let old = [scene.model.order[6].clone()];
             let forged = scene.model.add_after(topic(BO, "Spam"), &old, &[]);
+            let openly = scene.model.oracle.resolve_after(&[head[0].clone(), forged.clone()]);
+            assert!(openly.values().all(|id| *id != forged));
             let parents = [forged.clone(), scene.phantom()];
             if !comes_late {
                 scene.server.push(&scene.model, &forged);
@@ -184,8 +186,11 @@ fn a_parent_on_an_old_branch_brings_nothing_into_a_supplied_state_that_our_own_f
 
             scene.lie(&parents, None, &truth);
             scene.server.push(&scene.model, &forged);
+            if scene.server.engine.status().boundary_events.contains_key(&old[0]) {
+                scene.server.supply_state(&scene.model, &old[0]);
+            }
 
-            assert_eq!(scene.state(), truth, "{comes_late}");
+            assert_eq!(scene.state(), openly, "{comes_late}");
         });
     }
 }
@@ -266,7 +271,7 @@ fn a_ban_from_before_our_join_that_was_lifted_does_not_come_back() {
 }
 
 #[test]
-fn what_one_server_takes_from_a_teller_another_takes_from_it_in_a_cross_check() {
+fn what_one_server_takes_from_a_teller_another_takes_from_it_with_its_heads() {
     for (depth, time) in [(None, 5), (None, 9999), (Some(0), 5)] {
         for version in VERSIONS {
             let [mut first, mut second] =
@@ -286,6 +291,7 @@ fn what_one_server_takes_from_a_teller_another_takes_from_it_in_a_cross_check() 
             });
 
             let (firsts, Scene { server, model, .. }) = (first.state(), &mut second);
+            first.server.view().head_ids(10).unwrap().iter().for_each(|id| server.push(model, id));
             server.compare(model, Trust::Stranger, |id| match id == bridge {
                 true => firsts.clone(),
                 false => model[id].before.clone(),

@@ -191,7 +191,7 @@ fn an_event_that_was_planted_before_a_ban_opens_no_later_state() {
         server.push(&model, &last[0]);
     }
 
-    server.is_told_state(&model, &planted, &model[&last[0]].after, "hub");
+    server.has_taken_state(&model, &planted, &model[&last[0]].after, "hub");
 
     let given = state_for(&server, server_name!("rogue"), &planted);
     assert!(given.contains("m.room.create") && !given.contains("@guest:far"));

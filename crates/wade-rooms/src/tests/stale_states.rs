@@ -6,7 +6,7 @@ use wade_graph::{Draft, RoomVersion, Trust};
 
 use super::{
     latecomers::{ADA, MALLORY, ada_joins, follow},
-    model::{FOUNDER, Model, RECENT_VERSIONS, draft, member, message, reissued, topic},
+    model::{FOUNDER, Model, RECENT_VERSIONS, draft, member, message, reissued},
     oracle::WholeState,
     server::Server,
 };
@@ -212,6 +212,8 @@ fn a_new_moderator_undoes_nothing_by_omitting_it_and_kicking_its_sender() {
         let kick = model.add(member(MALLORY, BO, "leave"));
         server.push(model, &kick);
 
+        assert!(scene.state().values().any(|id| *id == setting), "{version:?}");
+        scene.server.fetch_all(&scene.model);
         assert!(scene.state() == scene.model.current(), "{version:?}");
     }
 }
@@ -231,7 +233,7 @@ fn a_lying_witness_takes_out_no_setting_whose_sender_has_left_or_is_kicked_after
         let Scene { server, model } = &mut scene;
         let merge = model.add_after(message(MALLORY, "Both"), &[head, bait.clone()], &[]);
         [&merge, &bait].iter().for_each(|id| server.push(model, id));
-        server.hears_and_gives_up(model, &bait, &truth, "rogue");
+        assert!(server.is_told_state(model, &bait, &truth, "rogue"));
 
         let word = |id: &_| if id == bait { &lie } else { &model[id].before }.clone();
         server.compare(model, Trust::Vouched, word);
@@ -263,6 +265,8 @@ fn a_moderator_from_before_our_join_undoes_nothing_older_by_omitting_it_and_kick
         let kick = model.add(member(MALLORY, BO, "leave"));
         server.push(model, &kick);
 
+        assert!(scene.state().values().any(|id| *id == setting), "{version:?}");
+        scene.server.fetch_all(&scene.model);
         assert!(scene.state() == scene.model.current(), "{version:?}");
     }
 }

@@ -65,7 +65,7 @@ fn our_users_message_stays_though_the_resident_built_on_it_and_nobody_supplies_a
 }
 
 #[test]
-fn the_child_of_a_boundary_event_whose_state_nobody_tells_is_a_tip_and_both_go_whole_once_an_older_state_is_told()
+fn the_child_of_a_boundary_event_whose_state_nobody_tells_is_a_head_and_both_go_whole_once_an_older_state_is_told()
  {
     let mut model = room();
     let boundary_event = model.add(message(MALLORY, "lost with a disk"));
@@ -81,7 +81,8 @@ fn the_child_of_a_boundary_event_whose_state_nobody_tells_is_a_tip_and_both_go_w
 
     assert!(server.engine.status().boundary_events.contains_key(&boundary_event));
     server.despair_of_states();
-    assert!(server.tips_for("hub").contains(&child));
+    assert!(server.view().head_ids(10).unwrap().contains(&child));
+    assert!(server.engine.status().is_interim());
     assert!(server.serves("hub", &boundary_event), "it is seen to follow the founder's join");
     server.resync_without(&model, &boundary_event);
     assert!(server.serves("hub", &boundary_event) && server.serves("hub", &child));

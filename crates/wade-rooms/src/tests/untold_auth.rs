@@ -72,7 +72,7 @@ fn two_servers_agree_on_a_join_that_cites_power_levels_whose_parent_is_lost() {
             server.engine.set_aside(&levels).unwrap();
             server.run();
             let state = server.engine.status().state.full().unwrap().state();
-            assert_eq!(server.whole(&model, state), model.current());
+            assert_eq!(server.whole(&model, state), model[&trunk[0]].after);
         }
     }
 }

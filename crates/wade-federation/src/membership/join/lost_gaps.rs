@@ -76,7 +76,7 @@ impl Remote {
         // The room still counts our other users in, so one join is enough.
         for member in our_members(room).await? {
             if self.may_join_again(&residents[0], room, &member).await? {
-                return self.join_again(room, &member, residents).await;
+                return self.join_past_gap(room, &member, residents).await;
             }
         }
         Ok(())
@@ -134,7 +134,7 @@ impl Remote {
         room.read(is_unchanged).await
     }
 
-    async fn join_again(
+    async fn join_past_gap(
         &self,
         room: &Room,
         member: &Event,

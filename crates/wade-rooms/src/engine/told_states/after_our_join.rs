@@ -108,7 +108,8 @@ impl Engine {
         Ok(false)
     }
 
-    /// Has those events of `state` added to the graph that are new to us, and no older than our join.
+    /// Has those events of `state` added to the graph that are new to us, and no older than our join. One that
+    /// our own state forbids may have been made up for the purpose, so it waits until something cites it.
     fn place_events_of(&mut self, state: State, source: &ServerName) -> Result<()> {
         let (mode, ours) = (self.mode(), self.join.last_supplied().unwrap_or(self.current.state()));
         for named in ours.diff(&self.buffer, state, Prefix::ALL)?.iter().filter_map(|it| it.new) {
@@ -117,6 +118,7 @@ impl Engine {
                 && let event = self.buffer.event(named.event)?
                 && !self.is_boundary_event(&event)
                 && !self.is_pending_or_shelved(&event)
+                && (mode != AuthMode::Full || !self.soft_fails_against(&event, ours)?)
                 && let Some(stored) = self.stored_as_received(named.event)?
             {
                 self.pending.add(stored, source, NeededAs::Parent, Arrival::Fetched);

@@ -46,7 +46,7 @@ fn a_message_whose_state_nobody_can_tell_is_shown_only_to_those_whose_join_it_is
         server.resync(&model);
         assert_eq!(may_read(&server, DEE, &secret), follows_join);
         let meta = server.view().meta(server.view().find(&secret).unwrap().unwrap().index);
-        assert_eq!(server.view().noticed_from(since).unwrap(), meta.unwrap().shown_early);
+        assert_eq!(server.view().noticed_from(since).unwrap(), meta.unwrap().log_index);
     }
 }
 

@@ -9,6 +9,7 @@ mod gaps;
 mod held_heads;
 mod holes;
 mod limits;
+mod lost_gaps;
 mod lost_targets;
 mod membership;
 mod outsiders;

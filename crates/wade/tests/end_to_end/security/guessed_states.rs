@@ -1,13 +1,8 @@
-//! A member invents a parent or an auth event, and the witnesses are asked (ruling 17).
-
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
-};
+//! A member invents a parent or an auth event, and tells a state there (rulings 17 and 31).
 
 use axum::{
     Json, Router,
-    http::{HeaderMap, StatusCode, Uri},
+    http::{HeaderMap, Uri},
     routing::get,
 };
 use ruma::{OwnedEventId, api::federation::event::get_room_state_ids};
@@ -37,6 +32,10 @@ async fn is_guessed(asker: &Puppet, server: &Server, room: &str, event: &str) ->
     answer["states"].get(0).map(|_| answer["guessed"] == json!([event]))
 }
 
+fn beside_an_invented_parent(pen: &Pen<'_>, parent: &str) -> Verified {
+    pen.merge("m.room.message", None, json!({ "body": "Psst" }), &[parent, &invented_id()])
+}
+
 /// Routes that answer every request for a state with the IDs that were last sent.
 fn telling_a_state() -> (watch::Sender<Vec<String>>, Router) {
     let (listed, list) = watch::channel(Vec::<String>::new());
@@ -46,7 +45,8 @@ fn telling_a_state() -> (watch::Sender<Vec<String>>, Router) {
 }
 
 #[tokio::test]
-async fn a_witness_does_not_pass_a_members_word_off_as_its_own_and_the_room_goes_on() {
+async fn a_server_does_not_vouch_for_the_state_before_an_event_that_lacks_a_parent_and_the_room_goes_on()
+ {
     let world = World::new();
     let (listed, routes) = telling_a_state();
     let (hub, newcomer, author, teller) = tokio::join!(
@@ -62,14 +62,14 @@ async fn a_witness_does_not_pass_a_members_word_off_as_its_own_and_the_room_goes
     converge(&bob, &ada, &room).await;
     listed.send_replace(ada.state(&room).await.into_values().collect());
 
-    let bait = pen.message("Psst", &invented_id());
+    let bait = beside_an_invented_parent(&pen, &ada.say(&room, "Hello").await);
     for server in [&hub, &newcomer] {
         push(&author, server, &[pdu(&bait)]).await.ok();
     }
 
     for server in [&hub, &newcomer] {
         let answer = async || is_guessed(&teller, server, &room, bait.id().as_str()).await;
-        let is_guess = eventually("it takes the member's word", answer).await;
+        let is_guess = eventually("it goes on without the parent", answer).await;
         assert!(is_guess, "{} vouches for it", server.name());
     }
     eventually("the state is known again", async || {
@@ -79,37 +79,6 @@ async fn a_witness_does_not_pass_a_members_word_off_as_its_own_and_the_room_goes
         (!here && !is_guessed(&teller, &newcomer, &room, &said).await?).then_some(())
     })
     .await;
-}
-
-#[tokio::test]
-async fn behind_a_lost_parent_a_members_own_word_counts_only_for_what_our_state_allows() {
-    let world = World::new();
-    let (listed, routes) = telling_a_state();
-    let denying = Router::new()
-        .route("/_matrix/federation/v1/state_ids/{room}", get((StatusCode::NOT_FOUND, DENIAL)));
-    let (hub, bystander, author) = tokio::join!(
-        world.wade(),
-        Puppet::serving(&world, denying),
-        Puppet::serving(&world, routes)
-    );
-    let (ada, room) = public_room(&hub).await;
-    bystander.join(&room, hub.name()).await;
-    let levels = ada.content(&room, "m.room.power_levels").await.ok();
-    promote(&ada, &room, author.user().as_str()).await;
-    let pen = Pen::of(&author, &hub, &ada, &room).await;
-    listed.send_replace(ada.state(&room).await.into_values().collect());
-    ada.set_state(&room, "m.room.power_levels", levels).await;
-    let topic = pen.event("m.room.topic", Some(""), json!({ "topic": "Mine" }), &invented_id());
-    let (pen, user) = (pen.citing_join_rules(&ada).await, author.user().to_string());
-    let name = json!({ "membership": "join", "displayname": "Mal" });
-    let renaming = pen.event("m.room.member", Some(&user), name, &invented_id());
-
-    push(&author, &hub, &[pdu(&topic), pdu(&renaming)]).await.ok();
-
-    let answer = async || is_guessed(&author, &hub, &room, renaming.id().as_str()).await;
-    assert!(eventually("it takes the author's word", answer).await);
-    assert!(ada.state(&room).await.values().any(|id| id == renaming.id()));
-    assert_eq!(is_guessed(&author, &hub, &room, topic.id().as_str()).await, None);
 }
 
 #[tokio::test]
@@ -207,7 +176,7 @@ async fn a_change_does_not_count_that_cites_keyless_levels_which_a_plain_witness
 }
 
 #[tokio::test]
-async fn a_witness_that_withholds_the_parent_of_its_own_event_can_only_guess_the_state_there() {
+async fn no_word_gives_a_state_to_an_event_whose_only_parent_is_invented() {
     let world = World::new();
     let (listed, routes) = telling_a_state();
     let (hub, author) = tokio::join!(world.wade(), Puppet::serving(&world, routes));
@@ -216,13 +185,19 @@ async fn a_witness_that_withholds_the_parent_of_its_own_event_can_only_guess_the
     ada.set_state(&room, "m.room.history_visibility", setting).await;
     promote(&ada, &room, author.user().as_str()).await;
     let pen = Pen::of(&author, &hub, &ada, &room).await;
-    listed.send_replace(ada.state(&room).await.into_values().collect());
+    let before = ada.state(&room).await;
+    listed.send_replace(before.values().cloned().collect());
+    let topic = pen.event("m.room.topic", Some(""), json!({ "topic": "Mine" }), &invented_id());
+    let bait = pen.message("Psst", topic.id().as_str());
 
-    let bait = pen.message("Psst", &invented_id());
-    push(&author, &hub, &[pdu(&bait)]).await.ok();
+    push(&author, &hub, &[pdu(&topic), pdu(&bait)]).await.ok();
 
-    let answer = async || is_guessed(&author, &hub, &room, bait.id().as_str()).await;
-    assert!(eventually("it takes the author's word", answer).await);
+    // In such a room it is shown only once the witness has been heard, and the parent given up.
+    ada.sees(&room, bait.id().as_str()).await;
+    for event in [&topic, &bait] {
+        assert_eq!(is_guessed(&author, &hub, &room, event.id().as_str()).await, None);
+    }
+    assert_eq!(ada.state(&room).await, before);
 }
 
 #[tokio::test]
@@ -272,7 +247,8 @@ async fn a_witness_adds_no_forgery_to_the_state_behind_the_withheld_parent_of_it
 }
 
 #[tokio::test]
-async fn servers_that_are_told_different_states_behind_an_invented_parent_end_with_the_founders() {
+async fn servers_that_are_told_different_states_behind_an_invented_parent_have_the_same_all_along()
+{
     let world = World::new();
     let (lie, told) = watch::channel((String::new(), Vec::<String>::new()));
     let state_ids = async move |headers: HeaderMap| {
@@ -282,9 +258,9 @@ async fn servers_that_are_told_different_states_behind_an_invented_parent_end_wi
         Json(json!({ "pdu_ids": ids, "auth_chain_ids": [] }))
     };
     let routes = Router::new().route("/_matrix/federation/v1/state_ids/{room}", get(state_ids));
-    let ((hub, hubs_gate), (newcomer, newcomers_gate), author, teller) = tokio::join!(
-        world.gated(Speaks::Wade),
-        world.gated(Speaks::Wade),
+    let (hub, newcomer, author, teller) = tokio::join!(
+        world.wade(),
+        world.wade(),
         Puppet::new(&world),
         Puppet::serving(&world, routes)
     );
@@ -303,29 +279,18 @@ async fn servers_that_are_told_different_states_behind_an_invented_parent_end_wi
     let with_topic = ada.state(&room).await.into_values().chain([topic.id().into()]);
     lie.send_replace((newcomer.name().into(), with_topic.collect()));
 
-    // Neither hears the other until the topic's sender has been demoted.
-    let is_cut = Arc::new(AtomicBool::new(true));
-    for gate in [&hubs_gate, &newcomers_gate] {
-        let is_cut = is_cut.clone();
-        gate.answer_some(move |asked| {
-            let is_for_a_state = asked.contains("/federation/") && asked.contains("state");
-            (is_for_a_state && is_cut.load(Relaxed)).then_some((404, DENIAL))
-        });
-    }
-    let bait = pen.message("Psst", &invented_id());
+    let bait = beside_an_invented_parent(&pen, &ada.say(&room, "Hello").await);
+
     for server in [&hub, &newcomer] {
         push(&author, server, &[pdu(&bait)]).await.ok();
     }
+
     for server in [&hub, &newcomer] {
-        server.logs(&format!("added an event to the graph id={}", bait.id())).await;
+        let answer = async || is_guessed(&teller, server, &room, bait.id().as_str()).await;
+        eventually("it goes on without the parent", answer).await;
     }
-    let demotion = ada.set_state(&room, "m.room.power_levels", levels).await;
-    let has = async |id: &str| bob.state(&room).await.values().any(|it| it == id);
-    eventually("Bob has the demotion", async || has(&demotion).await.then_some(())).await;
-    assert!(has(topic.id().as_str()).await);
-
-    is_cut.store(false, Relaxed);
-
+    assert_eq!(bob.state(&room).await, ada.state(&room).await);
+    ada.set_state(&room, "m.room.power_levels", levels).await;
     converge(&bob, &ada, &room).await;
-    assert!(!has(topic.id().as_str()).await);
+    assert!(bob.state(&room).await.values().all(|id| id != topic.id()));
 }

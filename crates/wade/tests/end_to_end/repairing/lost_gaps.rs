@@ -1,0 +1,140 @@
+//! A server joins again if the room builds on a gap that nobody serves, and only then (ruling 31).
+
+use serde_json::json;
+
+use crate::{
+    harness::{Gate, Puppet, Server, Speaks, User, World, eventually},
+    joining::{Pen, converge, pdu, public_room, push},
+    security::attacker::invented_id,
+};
+
+const DENIAL: &str = r#"{"errcode":"M_NOT_FOUND","error":"Not found"}"#;
+
+/// Has the server behind `gate` act as if the event `id` had expired.
+fn let_expire(gate: &Gate, id: &str) {
+    let path = format!("/event/%24{}", &id[1..]);
+    let plain = format!("/event/{id}");
+    gate.answer_some(move |asked| {
+        (asked.contains(&path) || asked.contains(&plain) || asked.contains("/get_missing_events/"))
+            .then_some((404, DENIAL))
+    });
+}
+
+async fn member_event(user: &User, room: &str) -> String {
+    user.state(room).await[&("m.room.member".to_owned(), user.id.clone())].clone()
+}
+
+/// `server` alone is sent a message, and then serves it to nobody.
+async fn lose_a_message(
+    author: &Puppet,
+    pen: &Pen<'_>,
+    server: &Server,
+    gate: &Gate,
+    parent: &str,
+) {
+    let lost = pen.message("Soon gone", parent);
+    let_expire(gate, lost.id().as_str());
+    push(author, server, &[pdu(&lost)]).await.ok();
+}
+
+#[tokio::test]
+async fn we_join_again_once_the_witness_has_built_on_a_gap_that_nobody_serves() {
+    let world = World::new();
+    let ((hub, gate), newcomer, author) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.wade(), Puppet::new(&world));
+    let ((ada, room), bob, cy) =
+        tokio::join!(public_room(&hub), newcomer.user("bob"), newcomer.user("cy"));
+    let pen = Pen::of(&author, &hub, &ada, &room).await;
+    for user in [&bob, &cy] {
+        user.join(&room, hub.name()).await;
+    }
+    converge(&bob, &ada, &room).await;
+    let last = ada.say(&room, "Hello").await;
+    bob.sees(&room, &last).await;
+
+    lose_a_message(&author, &pen, &hub, &gate, &last).await;
+    ada.set_topic(&room, "Lathes").await;
+
+    converge(&bob, &ada, &room).await;
+    let said = ada.say(&room, "Welcome back").await;
+    tokio::join!(bob.sees(&room, &said), cy.sees(&room, &said));
+    ada.sees(&room, &cy.say(&room, "Thanks").await).await;
+}
+
+/// The witness's head then has a way back to our graph.
+#[tokio::test]
+async fn we_join_again_though_the_witness_has_merged_what_we_sent_on_our_old_state() {
+    let world = World::new();
+    let ((hub, gate), (newcomer, our_gate), author) = tokio::join!(
+        world.gated(Speaks::PlainMatrix),
+        world.gated(Speaks::Wade),
+        Puppet::new(&world)
+    );
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let pen = Pen::of(&author, &hub, &ada, &room).await;
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    let last = ada.say(&room, "Hello").await;
+    bob.sees(&room, &last).await;
+    our_gate.hold("/send/");
+    gate.hold("/make_join/");
+
+    lose_a_message(&author, &pen, &hub, &gate, &last).await;
+    ada.set_topic(&room, "Lathes").await;
+    ada.sees(&room, &bob.say(&room, "Anybody there?").await).await;
+    ada.say(&room, "Both").await;
+    our_gate.stop_holding("/send/");
+    gate.stop_holding("/make_join/");
+
+    converge(&bob, &ada, &room).await;
+}
+
+#[tokio::test]
+async fn we_join_again_through_a_member_if_no_witness_answers() {
+    let world = World::new();
+    let (mut hub, (member, gate), author) =
+        tokio::join!(world.wade(), world.gated(Speaks::PlainMatrix), Puppet::new(&world));
+    let mut newcomer = Server::new(&world);
+    newcomer.set("federation.rejoin_after_s", 4).start().await;
+    let ((ada, room), bob, cleo) =
+        tokio::join!(public_room(&hub), newcomer.user("bob"), member.user("cleo"));
+    let pen = Pen::of(&author, &hub, &ada, &room).await;
+    for user in [&cleo, &bob] {
+        user.join(&room, hub.name()).await;
+        converge(user, &ada, &room).await;
+    }
+    let last = ada.say(&room, "Goodbye").await;
+    tokio::join!(bob.sees(&room, &last), cleo.sees(&room, &last));
+    hub.kill();
+
+    lose_a_message(&author, &pen, &member, &gate, &last).await;
+    let name = json!({ "membership": "join", "displayname": "Cleo" });
+    cleo.set_state(&room, &format!("m.room.member/{}", cleo.id), name).await;
+
+    converge(&bob, &cleo, &room).await;
+}
+
+#[tokio::test]
+async fn a_member_that_cuts_its_own_events_off_does_not_have_us_join_again() {
+    let world = World::new();
+    let ((hub, gate), newcomer, author) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.wade(), Puppet::new(&world));
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let pen = Pen::of(&author, &hub, &ada, &room).await.citing_join_rules(&ada).await;
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    let (join, user) = (member_event(&bob, &room).await, author.user().to_string());
+    let name = json!({ "membership": "join", "displayname": "Mal" });
+    let renaming = pen.event("m.room.member", Some(&user), name, &invented_id());
+    let head = ada.say(&room, "Hello").await;
+    let is_about_head = |line: &&String| line.contains("/state_ids/") && line.contains(&head[1..]);
+
+    push(&author, &newcomer, &[pdu(&renaming)]).await.ok();
+
+    // The second question shows that the first answer has been weighed.
+    let has_asked_twice =
+        async || (gate.requests().iter().filter(is_about_head).count() >= 2).then_some(());
+    eventually("the witness is asked again", has_asked_twice).await;
+    assert_eq!(member_event(&bob, &room).await, join);
+    assert_eq!(bob.state(&room).await, ada.state(&room).await);
+}
