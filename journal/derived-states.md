@@ -29,6 +29,8 @@ The state is then a function of the events held. When a parent is given up decid
 - **Named events are placed only if our state allows them.** A first version placed all. A forged join on old parents then reset the state just as it would if it were pushed, but we had done the pushing.
 - **Whether the room has built on a gap is asked of the witnesses' heads.** "A witness tells a state there" would let a member who has lied to a Synapse make us join again at will.
   "A witness wrote a cut-off event" would make every server join again when a witness loses its disk. Heads alone miss a room that has merged a message which we sent on our old state, so a cut-off change in the witness's state counts too.
+- **The state at that join must be told.** A first version derived it, as after any short absence, whenever we held a state for its parent. That was the stale one, so the join changed nothing.
+  The peers are asked about the join itself only after 30 s, which such a room now waits for.
 - **One user joins again,** since the room still counts the others in.
 - **An older database keeps its told states.** To derive them anew would cut off all that follows a gap which has expired. Its outlived heads are kept behind their bridges as if they were parents of the missing parent.
 

@@ -380,3 +380,26 @@ fn a_user_does_not_read_past_a_ban_in_a_gap_though_the_witnesses_stay_silent() {
     assert!(server.known_before(&model, &secret).is_none());
     assert!(!may_read(&server, ADA, &across) && !may_read(&server, ADA, &secret));
 }
+
+/// The founder has merged what Ada sent on her old state, so we hold a state for the parent of her next join.
+#[test]
+fn a_join_past_a_gap_that_nobody_serves_does_not_inherit_the_state_that_we_gave_up() {
+    let (mut server, mut model, fork) = under_full_state();
+    let [_, change] =
+        branch(&mut model, &fork, [message(MALLORY, "Expired"), topic(FOUNDER, "Lathes")]);
+    server.send(&mut model, message(ADA, "Anybody there?")).unwrap();
+    let later = ["Both", "And so on"].map(|it| model.add(message(FOUNDER, it)));
+    [&change, &later[0], &later[1]].iter().for_each(|id| server.push(&model, id));
+    server.give_up_on_missing();
+    assert!(!has(&server, &model, &change));
+
+    server.engine.give_up_participation();
+    let join = model.add(member(ADA, ADA, "join"));
+    server.join(&model, &join);
+    server.restart();
+    assert!(server.engine.status().state.is_partial());
+    assert!(server.is_told_state(&model, &join, &model[&join].before, "hub"));
+
+    let state = server.engine.status().state.full().unwrap().state();
+    assert!(server.whole(&model, state) == model.current());
+}

@@ -15,6 +15,7 @@ use wade_store::{
 
 use crate::{
     Error, NeededAs, Result, Resync,
+    ancestry::{self, Next},
     cache::ReadCache,
     engine::{
         Engine,
@@ -71,6 +72,8 @@ pub(crate) struct Join {
     partial: Saved<Option<PartialJoin>>,
     /// Whether an earlier participation had full state.
     had_full_state: Saved<bool>,
+    /// Whether the last participation was given up while it lacked a parent, so that its states may be stale.
+    follows_stale_states: Saved<bool>,
     /// What the status says of that.
     resync: Option<Resync>,
     /// Users for whom the resident has said that it has no member event. It is asked each time, so
@@ -82,7 +85,15 @@ impl Join {
     pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
         let (via, partial) = (Saved::load(cache, "via")?, Saved::load(cache, "partial join")?);
         let had_full_state = Saved::load(cache, "had full state")?;
-        Ok(Self { via, partial, had_full_state, resync: None, strangers: BTreeSet::new() })
+        let follows_stale_states = Saved::load(cache, "follows stale states")?;
+        Ok(Self {
+            via,
+            partial,
+            had_full_state,
+            follows_stale_states,
+            resync: None,
+            strangers: BTreeSet::new(),
+        })
     }
 
     pub(crate) fn via(&self) -> Arc<[OwnedServerName]> {
@@ -133,6 +144,7 @@ impl Part for Join {
         self.via.save(cache, batch);
         self.partial.save(cache, batch);
         self.had_full_state.save(cache, batch);
+        self.follows_stale_states.save(cache, batch);
     }
 }
 
@@ -172,6 +184,7 @@ impl Engine {
         self.seal_what_we_hold(&join, &resident)?;
         *self.join.had_full_state = self.has_had_full_state();
         let (was_refuted, was_partial) = (self.confirmation.is_refuted(), self.join.is_partial());
+        *self.join.follows_stale_states = was_refuted && self.has_bridges();
         self.begin_participation(&join, state)?;
         *self.heads = Heads::partial_since(join.depth());
         via.retain(|server| *server != resident);
@@ -216,6 +229,23 @@ impl Engine {
         self.announced.doubted_end = None;
         self.repeat_if_dated_too_early(&join)?;
         self.catch_up_if_lately_restored()
+    }
+
+    /// Whether `event` is our join, and its parents would give it a state from the participation that we gave up.
+    /// It was made to get the room's own, so a peer must tell that.
+    pub(super) fn would_inherit_a_stale_state(&mut self, event: &Event) -> Result<bool> {
+        if !*self.join.follows_stale_states
+            || self.mode() != (AuthMode::Provisional { join: event.index })
+        {
+            return Ok(false);
+        }
+        let (start, mut is_stale) = (self.log.start(), false);
+        ancestry::walk(&mut self.buffer, ancestry::parents(event), |_, _, meta| {
+            let is_derived = meta.supplied_state.is_none() && meta.under_full_state.is_some();
+            is_stale |= is_derived && meta.log_index.is_some_and(|row| row < start);
+            Ok(if is_derived && !is_stale { Next::Parents } else { Next::NoFurther })
+        })?;
+        Ok(is_stale)
     }
 
     pub(crate) fn has_had_full_state(&self) -> bool {

@@ -438,6 +438,8 @@ impl Engine {
         let meta = self.buffer.meta(event.index)?;
         if let Some(supplied_state) = meta.supplied_state {
             return Ok(Before::Known(supplied_state));
+        } else if self.would_inherit_a_stale_state(event)? {
+            return Ok(Before::Unknown);
         }
         let states = match self.parents_with_a_say(event)? {
             Some(parents) => Some(parents.states),

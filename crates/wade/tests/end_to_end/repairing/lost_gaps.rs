@@ -90,10 +90,13 @@ async fn we_join_again_though_the_witness_has_merged_what_we_sent_on_our_old_sta
 }
 
 #[tokio::test]
-async fn we_join_again_through_a_member_if_no_witness_answers() {
+async fn we_join_again_through_a_member_if_no_witness_knows_the_room_any_more() {
     let world = World::new();
-    let (mut hub, (member, gate), author) =
-        tokio::join!(world.wade(), world.gated(Speaks::PlainMatrix), Puppet::new(&world));
+    let ((hub, hubs_gate), (member, gate), author) = tokio::join!(
+        world.gated(Speaks::PlainMatrix),
+        world.gated(Speaks::PlainMatrix),
+        Puppet::new(&world)
+    );
     let mut newcomer = Server::new(&world);
     newcomer.set("federation.rejoin_after_s", 4).start().await;
     let ((ada, room), bob, cleo) =
@@ -105,7 +108,7 @@ async fn we_join_again_through_a_member_if_no_witness_answers() {
     }
     let last = ada.say(&room, "Goodbye").await;
     tokio::join!(bob.sees(&room, &last), cleo.sees(&room, &last));
-    hub.kill();
+    hubs_gate.answer_in_its_place(404, DENIAL);
 
     lose_a_message(&author, &pen, &member, &gate, &last).await;
     let name = json!({ "membership": "join", "displayname": "Cleo" });
