@@ -20,7 +20,6 @@
 //! An event's state comes from its parents, except at a *boundary event*: one from before our join,
 //! whose parents we do not follow. There a peer must supply the state.
 
-mod additions;
 mod ancestry;
 mod blocking;
 mod by_server;
@@ -29,6 +28,7 @@ mod copy;
 mod dating;
 mod destinations;
 mod disk_shares;
+mod disputes;
 mod engine;
 mod error;
 mod expiry;
@@ -81,10 +81,11 @@ pub use self::{
     ancestry::{Descent, long_walk::LongWalk},
     copy::{Difference, ListedState, RoomCopy},
     destinations::Destinations,
+    disputes::{Dispute, Disputes},
     engine::{
-        Arrival, Authenticity, Backfilled, Credence, Gap, Giver, History, JoinTemplate, KeySearch,
-        MemberBatch, Members, Placement, Reception, Removal, SendCondition, Stop, Unstorable,
-        is_dummy,
+        Arrival, Authenticity, Backfilled, Claim, ClaimedLevels, Credence, Gap, Giver,
+        HeardOnLevels, History, JoinTemplate, KeySearch, MemberBatch, Members, Placement,
+        Reception, Removal, Replay, Replayed, SendCondition, Stop, Unstorable, is_dummy,
     },
     error::{Error, PolicyRefusal, Result},
     expiry::Sweep,
@@ -106,10 +107,11 @@ pub use self::{
         Status, Tips, Unchecked,
     },
     tuning::{CROWD, SMALL_STATE},
-    unproven::Unproven,
+    unproven::{Unproven, is_own_membership_or_message},
     view::{
-        Access, CommonDescendant, Cut, Disclosed, Excerpt, GapReach, HeadStatus, HistoryPage,
-        Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp, Missed, Order, Outgoing,
-        Scroll, Shown, StateAccess, StateIds, View, precheck::Precheck,
+        Access, CommonDescendant, Cut, Disclosed, DisputedPast, Excerpt, GapReach, HeadStatus,
+        HistoryPage, Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp, Missed, Order,
+        Outgoing, Scroll, Shown, StateAccess, StateIds, SynapseScroll, View, WalkBack,
+        precheck::Precheck,
     },
 };

@@ -4,7 +4,6 @@
 #![allow(clippy::disallowed_methods, reason = "these events come from no peer")]
 
 mod absent_parents;
-mod additions;
 mod after_an_absence;
 mod ancestry;
 mod arrival;
@@ -21,6 +20,7 @@ mod crowds;
 mod dating;
 mod disclosure;
 mod display;
+mod disputes;
 mod doubtful_words;
 mod early_messages;
 mod expiry;
@@ -83,6 +83,7 @@ mod state_unavailable;
 mod stories;
 mod suspect_states;
 mod synapse;
+mod timeline_order;
 mod tips;
 mod told_gaps;
 mod unconfirmed_auth;

@@ -194,6 +194,16 @@ impl Server {
             let (view, theirs) = (self.view(), StateIds::Whole(hashes));
             let ours = view.meta(supplied_at.index).unwrap().supplied_state.unwrap();
             let found = view.reconcile(supplied_at.index, ours, &theirs, trust).unwrap().unwrap();
+            if trust == Trust::Vouched {
+                let dispute = (found.undecided_since.map(crate::Dispute::Since))
+                    .or(found.has_rejected.then_some(crate::Dispute::Unusable));
+                self.engine.note_dispute(
+                    supplied_at.index,
+                    ruma::server_name!("witness"),
+                    dispute,
+                    found.unproven_bans,
+                );
+            }
             let new = self.engine.edit_state(found.ours, found.edits).unwrap();
             assert!(
                 self.engine.replace_supplied_state(supplied_at.index, found.ours, new).unwrap()

@@ -7,6 +7,7 @@ mod erased;
 mod excerpts;
 mod heads;
 mod history;
+mod imported_scrolls;
 mod join_state;
 mod latest_rows;
 mod lost_settings;
@@ -37,15 +38,17 @@ use wade_store::{
     },
 };
 
-pub(crate) use self::told_states::peer_state::Reconciled;
+pub(crate) use self::told_states::{disputed_past::depth_to_decide, peer_state::Reconciled};
 pub use self::{
     disclosure::{Access, Disclosed, Outgoing, StateAccess},
     excerpts::{Cut, Excerpt, Links},
     heads::compare::{HeadStatus, LaggingPeer, Missed},
     history::{GapReach, HistoryPage, Order, Scroll},
+    imported_scrolls::SynapseScroll,
     made_up::MadeUp,
     redaction::Shown,
     told_states::{
+        disputed_past::{DisputedPast, WalkBack},
         peer_state::{Lacking, StateIds},
         standing::MAX_MODERATORS,
         supplied::CommonDescendant,

@@ -7,8 +7,9 @@ use std::{
 
 use ruma::{DeviceId, MilliSecondsSinceUnixEpoch, UserId};
 
+use super::acknowledgements::Predecessors;
 use crate::{
-    Batch, Result, Store, Value,
+    Batch, Precaution, Result, Store, Value,
     devices::TokenHash,
     emails::folded,
     encryption::Received,
@@ -37,6 +38,7 @@ struct Redo<'a> {
     store: &'a Store,
     batch: &'a mut Batch,
     stored: Latest,
+    runs: Predecessors,
     deleted_files: Vec<String>,
 }
 
@@ -68,7 +70,8 @@ impl Store {
 
         let others = batch.entries.len();
         self.end_invites_spent_in(&lines, batch)?;
-        let mut redo = Redo { store: self, batch, stored, deleted_files: Vec::new() };
+        let runs = self.predecessors_in(folders);
+        let mut redo = Redo { store: self, batch, stored, runs, deleted_files: Vec::new() };
         for line @ (number, entry) in &lines {
             if let Entry::Deactivated(user) | Entry::Erased(user, true) = entry
                 && last[&entry.subject()] == *number
@@ -149,7 +152,7 @@ impl Redo<'_> {
     }
 
     fn apply(&mut self, (number, entry): &Line) -> Result<()> {
-        let Self { store, batch, stored, deleted_files } = self;
+        let Self { store, batch, stored, runs, deleted_files } = self;
         match entry {
             Entry::Created(_)
             | Entry::PasswordHash(_, None)
@@ -159,6 +162,7 @@ impl Redo<'_> {
             | Entry::Peer(..)
             | Entry::RoomPurged(_)
             | Entry::Redacted(..) => {}
+            Entry::NewSlot(room, kind, key) => batch.add_lost_slot(room, kind, key),
             Entry::Outside(user, room, membership, event, json) => {
                 if let Ok(outside) = serde_json::from_str(json) {
                     batch.set_outside_membership(user, room, *membership, event, outside);
@@ -166,7 +170,7 @@ impl Redo<'_> {
                 }
             }
             &Entry::Received(ref user, ref device, ref ends, unsent_from) => {
-                if let Some(until) = store.last_shared_of(ends) {
+                if let Some(until) = store.last_shared_of(ends, runs) {
                     batch.remove_to_device(user, device, Received { unsent_from, ..until.into() });
                 }
             }
@@ -179,6 +183,7 @@ impl Redo<'_> {
                     log_out(batch, user, device);
                 }
             }
+            Entry::SessionRevoked(user, device) => batch.revoke_session(user, device),
             Entry::LoggedOutEverywhere(user, spared) => {
                 for id in store.devices(user)?.into_iter().map(|it| it.device_id) {
                     if spared.as_ref() != Some(&id) && stored.of(&session_of(user, &id)) < *number {
@@ -219,6 +224,9 @@ impl Redo<'_> {
                 if !store.is_admin_token_spent(TokenHash(*hash))? {
                     batch.spend_admin_token(TokenHash(*hash));
                 }
+            }
+            Entry::RegistrationClosed(is_so) => {
+                batch.set_precaution(Precaution::RegistrationIsClosed, *is_so);
             }
             Entry::RoomBlocked(room, Some(admin)) => batch.block_room(room, admin),
             Entry::RoomBlocked(room, None) => batch.unblock_room(room),

@@ -93,6 +93,12 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("redaction_jobs.sql"),
     include_str!("email_links.sql"),
     include_str!("unfinished_upgrades.sql"),
+    include_str!("appservice_absences.sql"),
+    include_str!("closed_rooms.sql"),
+    include_str!("precautions.sql"),
+    include_str!("owed_redactions.sql"),
+    include_str!("lost_slots.sql"),
+    include_str!("synchronized_dates.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

@@ -2,6 +2,7 @@
 
 mod across_a_gap;
 mod denials;
+pub(super) mod disputed_past;
 mod doubtful_words;
 mod future_entries;
 mod later_states;
