@@ -64,10 +64,10 @@ Many of those have since [become bugs again](bugs/checks-excused-fixable-bugs.md
 | W62 | D | A returning user's first message cites an ancestor of their join, which can put back an old join rule and undo another's join on every server. | Fixed | `a_newcomer_stays_though_the_kick_crossed_her_last_message` |
 | W63 | D | A confirmed join to a restricted room that the others later set aside stays joined at home. | Fixed | `a_user_whose_confirmed_join_is_set_aside_is_out_at_home_though_they_could_join_again` |
 | W64 | D | A change of name that crosses a ban and an unban leaves its user joined at home and out elsewhere. | Fixed | `servers_agree_on_a_user_whose_change_of_name_crossed_their_ban_and_unban` |
-| W67 | B | An invented parent with a stale state does that here alone. | Fixed if a witness can tell; otherwise limit P8 | `a_witnesses_word_replaces_a_stale_state_and_brings_back_the_ban_that_it_undid` |
-| W68 | B | In version 12 a member keeps the loser of a race, such as its own promotion, in our state. | Fixed | `a_member_keeps_no_loser_by_telling_it_with_its_winner_before_that_has_reached_us` |
-| W69 | B | The defence against that refuses an honest member's correction. | Fixed | `an_honest_member_adds_a_demotion_that_lets_a_join_count_again` |
-| W70 | B | Before version 12 a member makes a kick count here that has lost. | Fixed | `before_version_12_a_member_does_not_bring_back_a_kick_that_has_lost` |
+| W67 | B | An invented parent with a stale state does that here alone. | Fixed if a witness can tell; otherwise limit P8 | `no_word_on_a_branch_behind_a_withheld_parent_undoes_a_ban_and_a_true_fork_counts_once_that_comes` |
+| W68 | B | In version 12 a member keeps the loser of a race, such as its own promotion, in our state. | Fixed | `servers_that_are_told_different_states_at_different_moments_derive_the_same_ones` |
+| W69 | B | The defence against that refuses an honest member's correction. | Fixed | `servers_that_are_told_different_states_at_different_moments_derive_the_same_ones` |
+| W70 | B | Before version 12 a member makes a kick count here that has lost. | Fixed | `servers_that_are_told_different_states_at_different_moments_derive_the_same_ones` |
 | W71 | D | While a gap is open, a kick, demotion or closing after it undoes what happened in it. | Fixed | `a_later_kick_leaves_what_its_target_did_during_a_gap_that_is_still_open` |
 | W73 | F | Redacted power levels make us reject a later valid change, and joins then fail with 502. | Fixed | `a_change_that_turns_on_a_stripped_field_counts_once_another_witnesses_state_has_it` |
 | W74 | F | We reject a valid change of the levels that is itself redacted. | Fixed | `a_change_that_turns_on_a_stripped_field_counts_once_another_witnesses_state_has_it` |

@@ -7,7 +7,7 @@ The spammer was joined here for good, though other servers had the ban in that s
 
 **The fix.** Neither test applies to an entry that our own state had when we took the supplied one, if ours has since fallen back to what that has, and the gap is still open. The rule is in [omissions.rs](../../crates/wade-rooms/src/view/told_states/missing_entries.rs).
 
-**The tests.** `a_ban_that_a_stale_state_has_undone_comes_back_on_the_word_of_any_member_that_has_it`, and the four after it.
+**The tests.** "a ban that a stale state has undone comes back on the word of any member that has it", and the four after it.
 
 **The cost.** While a gap is open, a member can bring back such an entry though it has truly lost. That takes a true fork from before the entry, for which it could have told us the same state in the first place.
 At first it could also bring back [the loser of a race](a-member-brought-back-the-loser-of-a-race.md).
@@ -18,7 +18,9 @@ Until the gap is filled or such a server is heard, the ban is undone (`a_stale_s
 No word brings the ban back if it reached us after the stale state did, or while our state was partial.
 
 We tried never to keep a stale state, and always to take our own with the peer's additions. That keeps the ban. But it also keeps it if the fork is true and its first event is lost, and then every other server undoes it
-(`a_true_fork_behind_a_gap_undoes_the_ban_as_it_does_everywhere` failed). And our guess at the state before a kick no longer undid what had crossed that.
+("a true fork behind a gap undoes the ban as it does everywhere" failed). And our guess at the state before a kick no longer undid what had crossed that.
 
 To test the state again at the demotion would fail in the same way. The two stories differ only in the parent of an event that we never see, so any rule that does not hear another server differs from the room in one of them.
 The lie gains the member nothing else: a true fork undoes the ban on every server, in room version 12 too. In a random siege by a member, ruma's resolution over the same heads lost the same ban in 41 of 42 cases.
+
+**Since then** [no peer's word enters a state after our join](../derived-states.md), and the tests in quotation marks have given way to `no_word_on_a_branch_behind_a_withheld_parent_undoes_a_ban_and_a_true_fork_counts_once_that_comes`.

@@ -6,9 +6,9 @@ In a cross-check it then told the state there with both events, and had its powe
 **The cause.** Resolution in version 12 [ignores what two states share](a-forgery-rides-on-a-supplied-state.md). We tested each addition to a supplied state, and not what it did to the entries that were there already.
 The loser could be there from the start, or come in as one that [a stale state seemed to have undone](a-ban-that-a-stale-state-undid-never-came-back.md).
 
-**The fix.** From version 12, a stranger's additions are refused if resolving the result with our state would bring in what ours does not allow, and would not without them. The rule is in [losers.rs](../../crates/wade-rooms/src/losers.rs).
+**The fix.** From version 12, a stranger's additions are refused if resolving the result with our state would bring in what ours does not allow, and would not without them. The rule is in losers.rs.
 
-**The test.** `a_member_does_not_regain_power_by_adding_to_a_supplied_state_what_had_defeated_it`.
+**The test.** "a member does not regain power by adding to a supplied state what had defeated it".
 
 **The cost.** Two resolutions whenever a stranger adds to a supplied state. Its other additions to that state are refused too.
 
@@ -18,9 +18,11 @@ A member who has the winner before we do can tell both at once, and the loser th
 At that moment it is just what we would be told if the winner followed the loser. A cure would test every supplied state again when one of its entries joins the graph. That has not been built.
 
 The rule can refuse the truth too: a demotion that undoes a closing, so that a join counts again. That lasts until a witness is heard or the gap is filled.
-At first it did so in every version, though it protects nothing in the earlier ones (`an_honest_member_adds_a_demotion_that_lets_a_join_count_again`).
+At first it did so in every version, though it protects nothing in the earlier ones ("an honest member adds a demotion that lets a join count again").
 
 They are open to a lesser form, with the rule or without it. A kick can lose to its target's new name, which the target follows by closing the room. A member who tells a state with the kick and the closing
-has the kick win here, until the gap is filled (`before_version_12_a_member_does_not_bring_back_a_kick_that_has_lost`). The rule lets it pass, since our state allows that kick.
+has the kick win here, until the gap is filled ("before version 12 a member does not bring back a kick that has lost"). The rule lets it pass, since our state allows that kick.
 
 **Since then.** [Another rule](../told-states.md#where-no-witness-can-tell) has replaced this one, and cures all three.
+
+**Since then** [no peer's word enters a state after our join](../derived-states.md), and the tests in quotation marks have given way to `servers_that_are_told_different_states_at_different_moments_derive_the_same_ones`.

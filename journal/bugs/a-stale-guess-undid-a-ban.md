@@ -9,7 +9,7 @@
 **The fix.** Such a message is set aside if no witness vouches for its state, and that differs from ours only by what we have had before (`heads/stale_guesses.rs`).
 It is shown and passed on, and we cite it only where that changes nothing. It counts once its parents come, a witness tells its state, or an event that counts descends from it.
 
-**The tests.** `a_stale_state_undoes_no_ban_though_nobody_contradicts_it`, `a_true_fork_with_a_stale_state_counts_once_its_parent_comes_or_a_witness_tells_that_state`.
+**The tests.** `a_stale_state_undoes_no_ban_though_nobody_contradicts_it`, "a true fork with a stale state counts once its parent comes or a witness tells that state".
 Of ten schedules, seed 55001101 failed in nine before and in none after, and 55000076 in eight and in three. The rule was developed on those two.
 Of 200 new seeds of `invented-parents,join-rules,quarrel`, from 55100000, one ends with different states, as it did before: 55100057.
 
@@ -17,3 +17,5 @@ Of 200 new seeds of `invented-parents,join-rules,quarrel`, from 55100000, one en
 [Part of that is mended](a-true-fork-was-set-aside.md).
 
 **What is left.** The member need only follow its message with another: `a_stale_state_undoes_no_ban_though_its_teller_builds_on_it` is expected to fail. A Synapse witness passes a guess on as its word.
+
+**Since then** [no peer's word enters a state after our join](../derived-states.md), and the tests in quotation marks have given way to `no_word_on_a_branch_behind_a_withheld_parent_undoes_a_ban_and_a_true_fork_counts_once_that_comes`.

@@ -14,8 +14,10 @@ Only what other servers have made of the message tells them apart, and a mere me
 **The fix.** The message counts once the cross-check finds the same state on a server that is neither its author's nor the state's source. That server's next event would descend from it anyway.
 So that a guess does not confirm itself, `/state` and `/state_ids` answer 404 at a message that we have set aside on a guess.
 
-**The test.** `a_true_fork_behind_a_gap_undoes_the_ban_though_nobody_builds_on_it`, `a_word_that_adds_nothing_has_the_outcome_of_a_true_fork_once_a_further_server_shares_it` and `a_stale_state_counts_only_once_a_server_has_it_that_is_neither_its_source_nor_the_author`.
+**The test.** "a true fork behind a gap undoes the ban though nobody builds on it", "a word that adds nothing has the outcome of a true fork once a further server shares it" and "a stale state counts only once a server has it that is neither its source nor the author".
 
 **What is left.** With no further server's word the fork stays set aside, and `a_word_that_adds_nothing_has_the_outcome_of_a_true_fork_though_nobody_builds_on_it` is expected to fail.
 We tried to count a message whose state follows from its held parents. That test then passed, but seed 55001101, whose invented parent has the same shape, failed in four schedules of four: servers differed for good, by a history visibility that the fork had undone.
 To set a true fork aside is the smaller harm, since it undoes no ban or setting, and ends with the next event of any server that counts it.
+
+**Since then** [no peer's word enters a state after our join](../derived-states.md), and the tests in quotation marks have given way to `a_word_that_adds_nothing_has_the_outcome_of_a_true_fork_though_nobody_builds_on_it` and `no_word_on_a_branch_behind_a_withheld_parent_undoes_a_ban_and_a_true_fork_counts_once_that_comes`.

@@ -6,6 +6,8 @@
 
 **The fix.** What fails in the order of depth is tried in the order of time.
 
-**The test.** `an_honest_state_brings_all_that_happened_in_a_gap`.
+**The test.** "an honest state brings all that happened in a gap".
 
 **The cost.** A second replay where the first has refused something.
+
+**Since then** [no peer's word enters a state after our join](../derived-states.md), and the tests in quotation marks have given way to `an_event_that_a_told_state_names_is_placed_by_its_own_parents`.

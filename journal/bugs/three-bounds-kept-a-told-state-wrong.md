@@ -8,4 +8,6 @@
 | A new change of state was sought only in the latest 16 told states, so its loser stayed in an older one. | It is sought in all, unless it was stored since the last commit. Then no peer's state can have it, and only its children are looked at. | A change that has waited costs a look-up for each told state. Any other costs less than before. |
 | A ninth witness's dispute was dropped. | Only the strangers' queue has a bound. The witnesses are few anyway. | None. |
 
-**The tests.** `a_server_takes_back_all_its_additions_however_many`, `a_member_keeps_no_loser_by_telling_many_more_states_before_its_winner_reaches_us` and `every_witness_that_disputes_our_state_is_heard`.
+**The tests.** `a_server_takes_back_all_its_additions_however_many`, "a member keeps no loser by telling many more states before its winner reaches us" and `every_witness_that_disputes_our_state_is_heard`.
+
+**Since then** [no peer's word enters a state after our join](../derived-states.md), and the tests in quotation marks have given way to `servers_that_are_told_different_states_at_different_moments_derive_the_same_ones`.
