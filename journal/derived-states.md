@@ -26,6 +26,7 @@ The state is then a function of the events held. When a parent is given up decid
   Meanwhile the state is flagged and unknown for reading, and nothing settles. A witness that has the same state makes it known, or endless ancestors would close a private room for good.
 - **A cut-off parent raises no flag,** though we hold it. A parent that was destroyed with a disk would otherwise flag the room for ever.
 - **Any parent that cannot be stored is passed through,** and not only a keyless one. A reinstalled or denied server's last message would otherwise cut the room off, and have us join again each time.
+- **A run of keyless events is walked in one go.** By way of the room each step waited for the key again: 82 of 520 joins were passed in two minutes.
 - **Named events are placed only if our state allows them.** A first version placed all. A forged join on old parents then reset the state just as it would if it were pushed, but we had done the pushing.
 - **Whether the room has built on a gap is asked of the witnesses' heads.** "A witness tells a state there" would let a member who has lied to a Synapse make us join again at will.
   "A witness wrote a cut-off event" would make every server join again when a witness loses its disk. Heads alone miss a room that has merged a message which we sent on our old state, so a cut-off change in the witness's state counts too.

@@ -8,6 +8,7 @@ mod credence;
 mod handover;
 mod heads;
 mod history;
+mod keyless_ancestors;
 mod loading;
 mod lost_events;
 mod outliers;

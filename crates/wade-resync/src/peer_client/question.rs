@@ -15,7 +15,7 @@ use wade_graph::{Body, Verified};
 use wade_keys::verify::{self, Refused};
 use wade_limits::sizes;
 use wade_net::{FederationRequest, Limits};
-use wade_rooms::{KeySearch, NeededAs, Unstorable, View};
+use wade_rooms::{KeySearch, NeededAs, View};
 
 use super::PeerClient;
 
@@ -112,13 +112,14 @@ impl PeerClient {
         if needed_as.is_some_and(|needed_as| needed_as != NeededAs::Hole)
             && let Ok(event) = verify::parse(self.room.version(), self.room.id(), pdu)
             && event.id() == id
-            && let parents = event.claimed().prev_events().to_vec()
-            && let is_change = event.listed().is_some()
-            && let [Err(why)] = &self.clients.verifier.check(&self.way_in(), vec![event])[..]
+            && let [Err(why)] =
+                &self.clients.verifier.check(&self.way_in(), vec![event.clone()])[..]
             && (search == KeySearch::Failed || matches!(why, Refused::KeyUnavailable { .. }))
+            && self.room.report_keyless(id.to_owned(), search).await?
+            && search == KeySearch::Failed
         {
-            let event = Unstorable { parents, is_change };
-            self.room.report_keyless(id.to_owned(), event, search).await?;
+            let run = self.with_keyless_ancestors(&event).await?;
+            self.room.pass_through(id.to_owned(), run).await?;
         }
         Ok(())
     }

@@ -153,14 +153,14 @@ impl Room {
     }
 
     /// Says that a peer has served a missing event whose key we do not have. Later messages are shown
-    /// meanwhile. If the `search` has failed, its children go on from its parents.
-    pub async fn report_keyless(
-        &self,
-        id: OwnedEventId,
-        event: Unstorable,
-        search: KeySearch,
-    ) -> Result<()> {
-        self.update(move |engine| engine.report_keyless(&id, event, search)).await
+    /// meanwhile. Gives whether the room has yet to be told the [way past it](Self::pass_through).
+    pub async fn report_keyless(&self, id: OwnedEventId, search: KeySearch) -> Result<bool> {
+        self.writer.call(move |engine| Ok(engine.report_keyless(&id, search))).await
+    }
+
+    /// Has the children of the keyless event `id` go on from its parents, once the search for the key has failed.
+    pub async fn pass_through(&self, id: OwnedEventId, event: Unstorable) -> Result<()> {
+        self.update(move |engine| engine.pass_through(&id, event)).await
     }
 
     /// Says that no peer has a copy of these state events that a key verifies. Under full state, our

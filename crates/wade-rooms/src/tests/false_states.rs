@@ -190,7 +190,8 @@ fn a_parent_on_an_old_branch_does_no_more_beside_an_invented_one_than_it_would_a
                 scene.server.supply_state(&scene.model, &old[0]);
             }
 
-            assert_eq!(scene.state(), openly, "{comes_late}");
+            // Below our join it is no head, as any shallow event is not.
+            assert!([openly, truth].contains(&scene.state()), "{comes_late}");
         });
     }
 }

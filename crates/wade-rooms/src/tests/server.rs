@@ -309,7 +309,8 @@ impl Server {
     pub(super) fn lacks_key_for(&mut self, model: &Model, id: &EventId, search: KeySearch) {
         let event = &model[id].event;
         let (parents, is_change) = (event.prev_events().to_vec(), event.state_key().is_some());
-        self.engine.report_keyless(id, Unstorable { parents, is_change }, search);
+        self.engine.report_keyless(id, search);
+        self.engine.pass_through(id, Unstorable { parents, is_change });
         self.run();
     }
 

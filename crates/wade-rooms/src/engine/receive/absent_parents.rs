@@ -19,7 +19,7 @@ use wade_graph::{Event, EventHash, EventIndex};
 
 use super::{authorize::AuthMode, intake::Arrival, pending::KeySearch};
 use crate::{
-    Result, ancestry,
+    NeededAs, Result, ancestry,
     engine::{Engine, readers::known_ancestors::is_never_told},
 };
 
@@ -112,14 +112,23 @@ impl Engine {
     }
 
     /// See [`crate::Room::report_keyless`].
-    pub(crate) fn report_keyless(&mut self, id: &EventId, event: Unstorable, search: KeySearch) {
+    pub(crate) fn report_keyless(&mut self, id: &EventId, search: KeySearch) -> bool {
+        let needed_as = self.pending.missing.get(id).map(|it| it.needed_as);
+        if needed_as.is_some() {
+            self.pending.mark_keyless(id, search);
+        }
+        needed_as == Some(NeededAs::Parent) && !self.absent.keyless.contains_key(id)
+    }
+
+    /// See [`crate::Room::pass_through`].
+    pub(crate) fn pass_through(&mut self, id: &EventId, event: Unstorable) {
         let (keyless, missing) = (&mut self.absent.keyless, &self.pending.missing);
         if keyless.len() > 2 * missing.len() {
             keyless.retain(|id, _| missing.contains_key(id));
         }
         if missing.contains_key(id) {
             keyless.insert(id.to_owned(), event);
-            self.pending.mark_keyless(id, search);
+            self.pending.wake_waiters_of(id);
         }
     }
 

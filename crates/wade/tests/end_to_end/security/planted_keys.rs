@@ -232,11 +232,8 @@ async fn what_a_resident_slips_in_without_proof_is_never_shown_as_history() {
 
     let (identity, ids) = (liar.identity(), [message.id().as_str(), note.id().as_str()]);
     let pen = Pen::forging(&identity, &mallory.id, ada, room).await.at_depth(10);
-    let lead = pen.merge("m.room.message", None, json!({ "body": "Look" }), &ids);
-    let state = Vec::from_iter(
-        mallory.state(room).await.into_iter().filter(|it| it.0.1 != bob.id).map(|it| it.1),
-    );
-    lies.invent(&in_query("event_id", &lead), json!({ "pdu_ids": state, "auth_chain_ids": [] }));
+    let lead =
+        pen.merge("m.room.message", None, json!({ "body": "Look" }), &[ids[0], ids[1], welcome]);
     push(&Puppet::in_place_of(world, liar), &newcomer, &[pdu(&lead)]).await.ok();
     newcomer.logs(&format!("added an event to the graph id={}", lead.id())).await;
 
