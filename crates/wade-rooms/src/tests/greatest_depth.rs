@@ -153,10 +153,15 @@ fn whoever_joined_in_a_gap_stays_in_though_the_room_was_closed_again() {
     for draft in [rule("public"), member("@bob:north", "@bob:north", "join"), rule("invite")] {
         model.add(draft);
     }
-    let [_, after] = ["Lost", "After"].map(|body| model.add(message(FOUNDER, body)));
+    let [lost, after] = ["Lost", "After"].map(|body| model.add(message(FOUNDER, body)));
 
     server.push(&model, &after);
-    server.supply_state(&model, &after);
+    server.hears_and_gives_up(&model, &after, &model[&after].before, "hub");
+    // The state there names the last closing, which leads back to ours.
+    let gap = &model.order[model.number(&closing)..model.number(&lost)];
+    for id in gap.iter().rev() {
+        server.offer(model[id].event.clone(), crate::Arrival::Fetched).unwrap();
+    }
 
     assert!(server.whole(&model, server.engine.status().state.known()) == model.current());
 }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use ruma::events::StateEventType::RoomPowerLevels;
-use wade_graph::{AuthEvents, Edits, Event, Graph, Prefix, Slot, State};
+use wade_graph::{AuthEvents, Edits, Entry, Event, Graph, Prefix, Slot, State, cites};
 
 use crate::{
     Result, View,
@@ -59,5 +59,18 @@ impl View {
             levels = AuthEvents::load(self, &event.auth)?.in_slot(slot).cloned();
         }
         Ok(at_join.filter(|_| levels.is_some()).map(|state| (state, levels)))
+    }
+
+    /// Whether our state had `entry` when we took `supplied` for the one before `event`, and has since
+    /// fallen back to what that has in its place, or to what `entry` had replaced. Once the gap is filled, we know better than any peer.
+    pub(super) fn was_lost_to(&self, supplied: State, event: &Event, entry: Entry) -> Result<bool> {
+        let Some(row) = self.meta(event.index)?.log_index else { return Ok(false) };
+        let then = self.store().log_row(self.number(), row)?.and_then(|row| row.state.full());
+        let Some((then, present)) = then.zip(self.status.state.full()) else { return Ok(false) };
+        let now = present.state().get(self, entry.slot)?;
+        Ok(then.state().get(self, entry.slot)? == Some(entry)
+            && (now == supplied.get(self, entry.slot)?
+                || now.filter(|&it| it != entry).map_or(Ok(false), |it| cites(self, entry, it))?)
+            && self.own_states_of_parents(event)?.len() < event.prev_events().len())
     }
 }

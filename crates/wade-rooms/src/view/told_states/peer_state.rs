@@ -170,7 +170,11 @@ impl View {
         }
         let (differing, kept) = (changes.len(), ours.edited(scratch, dropped.clone())?);
         let mut edits = reconcile(scratch, self.version(), kept, theirs)?;
+        let mut regained = Edits::new();
         for entry in Vec::from_iter(edits.values().flatten().copied()) {
+            if self.was_lost_to(ours, &at, entry)? {
+                regained.insert(entry.slot, Some(entry));
+            }
             // Or it could backdate a ban that came later.
             let event = self.event(entry.event)?;
             let is_in_graph = self.meta(entry.event)?.log_index.is_some();
@@ -183,6 +187,8 @@ impl View {
         if let Some(present) = self.status.state.full() {
             edits = allowed_on(scratch, self.version(), present.state(), edits)?;
         }
+        // It allowed these until a stale state took them.
+        edits.extend(regained);
         let edits = Edits::from_iter(dropped.into_iter().chain(edits));
         let unsettled = changes.iter().filter(|change| !edits.contains_key(&change.slot));
         let mut surplus =
