@@ -14,10 +14,8 @@
 //! Where a witness differs and cannot prove us wrong, the state is flagged for as long as that [dispute](disputes)
 //! lasts. A small room settles it [`by_history`] at once, and a large one [`by_replay`] in the background. If nobody can confirm
 //! the state at our join, or their digests differ, servers that joined later are heard [on the present one](by_present).
-//! Behind a parent that never comes there is no history, and all take the state [of one server](by_arbiter).
 
 pub(crate) mod at_join;
-mod by_arbiter;
 pub(crate) mod by_history;
 mod by_members;
 mod by_present;

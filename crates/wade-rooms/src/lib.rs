@@ -45,7 +45,6 @@ mod join_boundary;
 mod lag;
 mod latest_rows;
 mod link;
-mod losers;
 mod more_readers;
 mod notifier;
 mod open_room;
@@ -89,8 +88,8 @@ pub use self::{
     disputes::{Dispute, Disputes},
     engine::{
         Arrival, Authenticity, Backfilled, Credence, Gap, Giver, History, JoinTemplate, KeySearch,
-        LostParents, MemberBatch, Members, Placement, Reception, Removal, Replay, Replayed,
-        SendCondition, Stop, is_dummy,
+        MemberBatch, Members, Placement, Reception, Removal, Replay, Replayed, SendCondition, Stop,
+        Unstorable, is_dummy,
     },
     error::{Error, PolicyRefusal, Result},
     expiry::Sweep,
@@ -116,7 +115,6 @@ pub use self::{
     view::{
         Access, CommonDescendant, Cut, Disclosed, Excerpt, GapReach, HeadStatus, HistoryPage,
         Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp, Missed, Order, Outgoing,
-        Scroll, Shown, StateAccess, StateBehindGap, StateIds, SynapseScroll, View, WalkBack,
-        precheck::Precheck,
+        Scroll, Shown, StateAccess, StateIds, SynapseScroll, View, WalkBack, precheck::Precheck,
     },
 };

@@ -24,9 +24,7 @@ use wade_rooms::{Forgeries, MAX_MODERATORS, Result, Room, Unchecked, View};
 use wade_tasks::{spawn, spawn_worker};
 
 use super::{
-    MAX_DISPUTES,
-    by_arbiter::Arbitration,
-    by_history,
+    MAX_DISPUTES, by_history,
     by_members::MembersWord,
     by_present, claimed_levels,
     comparison::{Findings, Hearing, TIMEOUT, has_small_state},
@@ -55,14 +53,12 @@ pub(super) struct Handle {
     is_hurried: Arc<AtomicBool>,
     try_history: Arc<Notify>,
     members: MembersWord,
-    arbitration: Arc<Arbitration>,
     disputes: mpsc::Sender<OwnedServerName>,
 }
 
 impl Handle {
     pub(super) fn wake(&self) {
         self.news.notify_one();
-        self.arbitration.wake();
     }
 
     pub(super) fn hurry(&self) {
@@ -94,7 +90,6 @@ pub(super) struct Driver {
     machine: Machine,
     roll_call: RollCall,
     members: MembersWord,
-    arbitration: Arc<Arbitration>,
     forgeries: Forgeries,
     out_since: Option<Instant>,
     /// The servers that could not tell a supplied state, each with the states for which it has been
@@ -112,14 +107,12 @@ impl Driver {
         let history =
             try_history_in_a_hurry(room.clone(), peer_clients.clone(), try_history.clone());
         spawn_worker("history in a hurry", history);
-        let arbitration = Arbitration::spawn(room.clone(), peer_clients.clone());
         let members = MembersWord::spawn(room.clone(), peer_clients.clone());
         let handle = Handle {
             members: members.clone(),
             news: news.clone(),
             is_hurried: is_hurried.clone(),
             try_history,
-            arbitration: arbitration.clone(),
             disputes: sender,
         };
         spawn_worker("await witnesses", limit_waits_for_witnesses(room.clone()));
@@ -134,7 +127,6 @@ impl Driver {
             machine,
             roll_call,
             members,
-            arbitration,
             forgeries,
             out_since,
             later_servers,
@@ -282,9 +274,6 @@ impl Driver {
                 if findings.has_denied {
                     self.later_servers.entry(witness.server.clone()).or_default();
                 }
-                if findings.corrected > 0 || findings.is_unresolved {
-                    self.arbitration.note_difference();
-                }
                 if findings.corrected > 0 {
                     self.machine.corrected(&witness, &events);
                 }
@@ -300,7 +289,6 @@ impl Driver {
                     self.hear_later_server(&peer.server).await?;
                 }
                 self.machine.settled(Instant::now(), &peer, findings.corrected);
-                self.arbitration.dispute();
                 if findings.is_unresolved || findings.has_denied {
                     self.settle_by_history(candidates).await?;
                 }

@@ -100,7 +100,8 @@ impl PeerClient {
         Ok(Answer { size, events })
     }
 
-    /// Tells the room if `pdu` is an event that it lacks, and that no key at hand verifies.
+    /// Tells the room if `pdu` is an event that it lacks, and that no key at hand verifies. Once the `search` has
+    /// failed any other refusal counts too, since the room may have built on the event all the same.
     async fn report_if_keyless(
         &self,
         id: &EventId,
@@ -111,10 +112,14 @@ impl PeerClient {
         if needed_as.is_some_and(|needed_as| needed_as != NeededAs::Hole)
             && let Ok(event) = verify::parse(self.room.version(), self.room.id(), pdu)
             && event.id() == id
-            && let [Err(Refused::KeyUnavailable { .. })] =
-                self.clients.verifier.check(&self.way_in(), vec![event])[..]
+            && let [Err(why)] =
+                &self.clients.verifier.check(&self.way_in(), vec![event.clone()])[..]
+            && (search == KeySearch::Failed || matches!(why, Refused::KeyUnavailable { .. }))
+            && self.room.report_keyless(id.to_owned(), search).await?
+            && search == KeySearch::Failed
         {
-            self.room.report_keyless(id.to_owned(), search).await?;
+            let run = self.with_keyless_ancestors(&event).await?;
+            self.room.pass_through(id.to_owned(), run).await?;
         }
         Ok(())
     }

@@ -87,6 +87,7 @@ impl Scene {
         let id = self.model.adopt(event);
         self.server.push(&self.model, &id);
         self.server.is_told_state(&self.model, &id, lie, "teller");
+        self.server.give_up_on_missing();
         id
     }
 
@@ -170,12 +171,14 @@ fn a_withheld_parent_counts_when_it_comes_though_another_never_does() {
 }
 
 #[test]
-fn a_parent_on_an_old_branch_brings_nothing_into_a_supplied_state_that_our_own_forbids() {
+fn a_parent_on_an_old_branch_does_no_more_beside_an_invented_one_than_it_would_alone() {
     for comes_late in [false, true] {
         Scene::each(|mut scene| {
-            let truth = scene.state();
+            let (truth, head) = (scene.state(), scene.model.heads());
             let old = [scene.model.order[6].clone()];
             let forged = scene.model.add_after(topic(BO, "Spam"), &old, &[]);
+            let openly = scene.model.oracle.resolve_after(&[head[0].clone(), forged.clone()]);
+            assert!(openly.values().all(|id| *id != forged));
             let parents = [forged.clone(), scene.phantom()];
             if !comes_late {
                 scene.server.push(&scene.model, &forged);
@@ -183,8 +186,12 @@ fn a_parent_on_an_old_branch_brings_nothing_into_a_supplied_state_that_our_own_f
 
             scene.lie(&parents, None, &truth);
             scene.server.push(&scene.model, &forged);
+            if scene.server.engine.status().boundary_events.contains_key(&old[0]) {
+                scene.server.supply_state(&scene.model, &old[0]);
+            }
 
-            assert_eq!(scene.state(), truth, "{comes_late}");
+            // Below our join it is no head, as any shallow event is not.
+            assert!([openly, truth].contains(&scene.state()), "{comes_late}");
         });
     }
 }
@@ -265,7 +272,7 @@ fn a_ban_from_before_our_join_that_was_lifted_does_not_come_back() {
 }
 
 #[test]
-fn what_one_server_takes_from_a_teller_another_takes_from_it_in_a_cross_check() {
+fn what_one_server_takes_from_a_teller_another_takes_from_it_with_its_heads() {
     for (depth, time) in [(None, 5), (None, 9999), (Some(0), 5)] {
         for version in VERSIONS {
             let [mut first, mut second] =
@@ -285,6 +292,7 @@ fn what_one_server_takes_from_a_teller_another_takes_from_it_in_a_cross_check() 
             });
 
             let (firsts, Scene { server, model, .. }) = (first.state(), &mut second);
+            first.server.view().head_ids(10).unwrap().iter().for_each(|id| server.push(model, id));
             server.compare(model, Trust::Stranger, |id| match id == bridge {
                 true => firsts.clone(),
                 false => model[id].before.clone(),
@@ -292,68 +300,6 @@ fn what_one_server_takes_from_a_teller_another_takes_from_it_in_a_cross_check() 
 
             assert_eq!(second.state(), firsts, "{depth:?} {time}");
         }
-    }
-}
-
-#[test]
-fn an_honest_state_brings_all_that_happened_in_a_gap() {
-    const CY: &str = "@cy:south";
-    let rule =
-        |sender, rule| draft(sender, "m.room.join_rules", Some(""), json!({"join_rule": rule}));
-    type Depths = fn(usize, u64) -> u64;
-    let depths: [(&str, Depths); 3] = [
-        ("true", |_, depth| depth),
-        ("at their limit", |_, _| (1 << 53) - 2),
-        ("begun again", |number, depth| match number {
-            0 => 1000,
-            7 => 20,
-            _ => depth,
-        }),
-    ];
-    for (name, depth) in depths {
-        Scene::each(|mut scene| {
-            let (model, version) = (&mut scene.model, scene.server.view().version());
-            let closed = model.sign_after(join_rule("invite"), &model.heads(), &[]);
-            let closed = reissued(version, &closed, "depth", json!(depth(1, closed.depth())));
-            let closed = model.adopt(closed);
-            scene.server.push(model, &closed);
-            let gap = [
-                join_rule("public"),
-                member(BO, BO, "join"),
-                member(CY, CY, "join"),
-                member("@di:west", "@di:west", "join"),
-                topic(BO, "Lathes"),
-                member(BO, "@di:west", "ban"),
-                member("@ed:west", "@ed:west", "join"),
-                rule(BO, "invite"),
-                model.levels(FOUNDER, json!({CY: 50})),
-                member(CY, "@di:west", "leave"),
-                rule(CY, "public"),
-                member("@fay:west", "@fay:west", "join"),
-                member(CY, BO, "ban"),
-                member(CY, CY, "leave"),
-                join_rule("invite"),
-                model.levels(FOUNDER, json!({})),
-                message(FOUNDER, "lost"),
-                message(FOUNDER, "across the gap"),
-            ];
-            for (number, draft) in gap.into_iter().enumerate() {
-                let parents = model.heads();
-                let mut event = model.sign_after(draft, &parents, &[]);
-                event = reissued(version, &event, "depth", json!(depth(number, event.depth())));
-                let id = model.adopt(event);
-                assert!(model[&id].accepted);
-            }
-            let last = model.order.last().unwrap();
-
-            scene.server.push(model, last);
-            assert!(scene.server.is_told_state(model, last, &model[last].before, "teller"));
-
-            let view = scene.server.view();
-            let meta = view.meta(view.find(last).unwrap().unwrap().index).unwrap();
-            let believed = scene.server.whole(model, meta.supplied_state.unwrap());
-            assert_eq!(model.numbers(&believed), model.numbers(&model[last].before), "{name}");
-        });
     }
 }
 
