@@ -37,14 +37,14 @@ struct Steps {
     heard: Option<Time>,
     history: Option<Time>,
     full: Option<Time>,
-    peak_rss_bytes: u64,
+    peak_rss_bytes: Option<u64>,
 }
 
 impl Steps {
     fn figures(&self) -> [Option<f64>; 5] {
         let [returned, heard, history, full] = [self.returned, self.heard, self.history, self.full]
             .map(|at| Some(at?.since(self.due).as_secs_f64()));
-        [returned, heard, history, full, Some((self.peak_rss_bytes >> 20) as f64)]
+        [returned, heard, history, full, self.peak_rss_bytes.map(|bytes| (bytes >> 20) as f64)]
     }
 }
 
@@ -81,7 +81,7 @@ impl JoinFigures {
             }
             Record::Usage(usage) => {
                 if let Some(steps) = joins.get_mut(&usage.server) {
-                    steps.peak_rss_bytes = steps.peak_rss_bytes.max(usage.peak_rss_bytes);
+                    steps.peak_rss_bytes = steps.peak_rss_bytes.max(Some(usage.peak_rss_bytes));
                 }
             }
             Record::Synced(sync) => {
@@ -199,7 +199,7 @@ mod tests {
 
         let words = |at: usize| Vec::from_iter(lines[at].split_whitespace()).join(" ");
         assert_eq!(lines[0], "2 joins, 1 heard after over 3s, 1 without full state:");
-        assert_eq!(words(2), "stuck 0.90 3.50 - - 0.00");
-        assert_eq!(words(5), "worst 1.10 3.50 - 20.00 0.00");
+        assert_eq!(words(2), "stuck 0.90 3.50 - - -");
+        assert_eq!(words(5), "worst 1.10 3.50 - 20.00 -");
     }
 }
