@@ -131,6 +131,7 @@ is the machine's load average.
 
 ## Testing
 
+- [CI runs every test from one pool](ci.md)
 - [The lab](the-lab.md)
 - [The checker](the-checker.md)
 - [The simulator](the-simulator.md)

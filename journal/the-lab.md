@@ -295,3 +295,20 @@ under an authority that keeps P-384.
 
 Yes. A whole storm needs several machines: a founder takes a third of a core, a newcomer 0.5 to 0.7, and the lab a
 quarter of the whole. [docs/lab.md](../docs/lab.md) says how to use it.
+
+## Showing a storm's troubles on one machine
+
+Twice the storm was broken while every scenario on one machine passed. All figures here are single runs on four cores of an overloaded machine.
+
+**Slow peers.** `slow-link` on a stand-in would not do: it excuses nothing, and at 400 ms a round trip, a first message cannot reach such a witness in 3 s. So `crawl` is a misbehaviour, like `stall`, and each request waits up to 15 s.
+In `storm-among-the-slow-short`, `9ad26035` had full state after 9, 10, 60 and 62 s, against an aim of 45, and the last two only once the faults were over. A build with the fix of ruling 33 took 16 to 26 s.
+It has no notary, since one would give the keys that the stalled servers withhold.
+
+**Hand to hand.** On `9ad26035` a resident that has just turned full answers a join with 404, while it awaits its witnesses. The lab's user took that as final, so there was no time to report. It now asks again.
+Joins through residents that were restarting, had just restarted or had an old disk were heard in 1.1 to 1.3 s.
+
+**Light origins.** The prototype had stand-ins push to one real server, which was patched to gossip plain servers' events. A lab must not need a patched server. Having the stand-ins announce gossip would make the real servers choose them as neighbours.
+But a server passes on whatever came by a stream, so one stand-in is a guest of three founders and streams them everything. `light-1000` gave 665 µs a delivery and 161 MiB, of which 102 are private. A thousand real servers gave 729 and 180.
+The first version recorded no pushes, and the checker rightly found nothing to judge.
+
+**Private memory** is reported, and `memory_mib` is still held to all that is resident, so that no limit has become looser.
