@@ -104,7 +104,11 @@ impl Conduct {
             _ => false,
         });
         if crawls {
-            tokio::time::sleep(longest.mul_f64(rand::random())).await;
+            // No delay outlasts the fault, which is all that the checker excuses.
+            let is_crawl = |it: &Arc<Habit>| matches!(it.how, Misbehaviour::Crawl(_));
+            let mut habits = self.0.subscribe();
+            let ended = habits.wait_for(|habits| !habits.iter().any(is_crawl));
+            _ = tokio::time::timeout(longest.mul_f64(rand::random()), ended).await;
         }
     }
 

@@ -68,7 +68,9 @@ async fn a_crawling_server_answers_rightly_in_the_end() {
         () = until(|| for_ages.times() == 1) => {}
         _ = &mut asking => panic!("it answered at once"),
     }
-    assert!(timeout(Duration::from_millis(300), asking).await.is_err());
+    assert!(timeout(Duration::from_millis(300), &mut asking).await.is_err());
+    drop((crawl, for_ages));
+    assert!(!asking.await.is_empty());
 }
 
 #[tokio::test]
