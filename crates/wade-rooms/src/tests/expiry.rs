@@ -305,3 +305,42 @@ fn a_message_that_was_dated_days_ahead_does_not_come_back_after_that_date() {
 
     assert!(!server.shown(Display::Live).contains(&postdated));
 }
+
+/// The server hears the topic. Its redaction is then on a branch that comes after its like have expired.
+fn redaction_on_an_expired_branch(
+    later: usize,
+) -> (Model, Server, OwnedEventId, Vec<OwnedEventId>) {
+    let (mut model, mut server) = room("watcher");
+    let rude = server.hears(&mut model, topic(FOUNDER, "Rude"));
+    let fork = server.hears_chat(&mut model, 3).split_off(2);
+    let late = model.sign_after(redaction(&rude), &fork, &[]);
+    server.hears_chat(&mut model, 100);
+    server.expire(5, NOTHING_OWED);
+    let mut branch = vec![model.adopt(late)];
+    for n in 0..later {
+        branch.push(model.add_after(message(FOUNDER, &n.to_string()), &branch[n..], &[]));
+    }
+    (model, server, rude, branch)
+}
+
+fn is_redacted(server: &Server, id: &OwnedEventId) -> bool {
+    let view = server.view();
+    view.shown(view.find(id).unwrap().unwrap()).unwrap().event.content().get() == "{}"
+}
+
+#[test]
+fn a_redaction_of_state_applies_however_late_it_comes() {
+    for (later, is_pushed) in [(0, false), (0, true), (20, true)] {
+        let (mut model, mut server, rude, branch) = redaction_on_an_expired_branch(later);
+        branch.iter().filter(|_| is_pushed).for_each(|id| server.push(&model, id));
+        server.hears(&mut model, message(FOUNDER, "Back again"));
+        server.resync(&model);
+
+        assert!(is_redacted(&server, &rude), "{later} later, pushed: {is_pushed}");
+        server.hears_chat(&mut model, 100);
+        server.expire(0, NOTHING_OWED);
+        server.push(&model, &branch[0]);
+        server.resync(&model);
+        assert!(is_redacted(&server, &rude) && server.shown(Display::Quiet).is_empty());
+    }
+}

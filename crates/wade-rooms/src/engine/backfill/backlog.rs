@@ -25,6 +25,10 @@ impl Engine {
     /// state first, or whoever once could send could add to history for ever. A partial state may
     /// omit a ban or hold a forged one, so [another rule](super::backdated) then applies.
     pub(crate) fn may_join_backlog(&mut self, event: &Event) -> Result<bool> {
+        // Once history has expired, no backfill will come to it.
+        if self.horizon.closes_gap(self.log.participation()) && self.is_owed_redaction(event)? {
+            return Ok(false);
+        }
         Ok(self.join.is_partial() || !self.soft_fails_against(event, self.current.state())?)
     }
 

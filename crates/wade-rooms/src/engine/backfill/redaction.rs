@@ -12,7 +12,7 @@ use ruma::{
     events::{StateEventType, TimelineEventType},
 };
 use serde::{Deserialize, Serialize};
-use wade_graph::{AuthEvents, Event, EventIndex, Graph, Slot, State};
+use wade_graph::{AuthEvents, Event, EventIndex, Graph, Pdu, Slot, State};
 
 use crate::{
     Result,
@@ -92,7 +92,7 @@ impl Engine {
     }
 
     /// The target of `event`, if that is a state event which we hold.
-    pub(crate) fn state_redacted_by(&mut self, event: &Event) -> Result<Option<Arc<Event>>> {
+    pub(crate) fn state_redacted_by(&mut self, event: &Pdu) -> Result<Option<Arc<Event>>> {
         let Some(target) = event.redacts(self.version) else { return Ok(None) };
         let target = self.buffer.find(&target)?.map(|it| self.buffer.event(it)).transpose()?;
         Ok(target.filter(|it| it.state_key().is_some()))

@@ -48,7 +48,10 @@ impl Engine {
     /// are only claims, so the child of a head or of a row that we keep is never that old.
     pub(crate) fn has_expired(&mut self, event: &Pdu) -> Result<bool> {
         let kept_from = self.horizon.kept_from;
-        if kept_from <= self.log.start() || !self.looks_old(event) {
+        if kept_from <= self.log.start()
+            || !self.looks_old(event)
+            || self.is_owed_redaction(event)?
+        {
             return Ok(false);
         }
         for parent in event.prev_events() {
@@ -61,5 +64,13 @@ impl Engine {
             }
         }
         Ok(true)
+    }
+
+    /// Whether `event` redacts state whose content we still show. State never expires, so neither may that.
+    pub(crate) fn is_owed_redaction(&mut self, event: &Pdu) -> Result<bool> {
+        let Some(target) = self.state_redacted_by(event)? else { return Ok(false) };
+        let cache = self.cache();
+        Ok(cache.redacted_copy(&target).size() != target.size()
+            && cache.redaction_of(&target)?.is_none())
     }
 }
