@@ -49,7 +49,7 @@ impl From<Error> for Denial {
             Error::Busy | Error::CatchingUp => {
                 MatrixError::limit_exceeded(std::time::Duration::from_secs(1))
             }
-            Error::Policy(_) | Error::ClockWentBack => error.into(),
+            Error::Policy(_) | Error::ClockWentBack | Error::UnfetchedAbsence => error.into(),
             Error::Store(error) => MatrixError::internal(error),
         })
     }

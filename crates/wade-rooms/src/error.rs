@@ -23,6 +23,11 @@ pub enum Error {
     /// Not a refusal: ask again once the room has got back the events that it has lost.
     #[error("this server has lost events, and is still catching up with the room")]
     CatchingUp,
+    /// Not a refusal: ask again once the room has what it did while we were out of it.
+    #[error(
+        "this may have been redacted while the server was out of the room, which it is finding out"
+    )]
+    UnfetchedAbsence,
     /// Not a refusal: ask again once the clock has been corrected, or has caught up.
     #[error("this server's clock is over a day behind the event that this would replace")]
     ClockWentBack,

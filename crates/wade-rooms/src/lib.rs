@@ -107,8 +107,8 @@ pub use self::{
     tuning::{CROWD, SMALL_STATE},
     unproven::Unproven,
     view::{
-        Access, CommonDescendant, Cut, Disclosed, Excerpt, GapReach, HeadStatus, HistoryPage,
-        Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp, Missed, Order, Outgoing,
-        Scroll, Shown, StateAccess, StateBehindGap, StateIds, View, precheck::Precheck,
+        Absence, Access, CommonDescendant, Cut, Disclosed, Excerpt, GapReach, HeadStatus,
+        HistoryPage, Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp, Missed, Order,
+        Outgoing, Scroll, Shown, StateAccess, StateBehindGap, StateIds, View, precheck::Precheck,
     },
 };

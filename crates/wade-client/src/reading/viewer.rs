@@ -2,14 +2,14 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use ruma::UserId;
 use wade_account_data::IgnoredUsers;
 use wade_graph::{Event, EventIndex, HistoryVisibility, Lookup, Membership, Slot};
 use wade_index::Reader;
-use wade_rooms::{LogEntry, LogIndex, Mark, Result, Shown, View};
+use wade_rooms::{Absence, Error, LogEntry, LogIndex, Mark, Result, Shown, View};
 use wade_store::{StreamPosition, rooms::Purge};
 
 use super::{ClientEvent, Context, event::cited};
@@ -32,6 +32,10 @@ pub(crate) struct Viewer {
     is_shut_out: bool,
     /// Whether an erased user's messages are seen, without their content.
     sees_erased: bool,
+    /// They are read when the first row of an earlier participation is met.
+    absences: OnceLock<Vec<Absence>>,
+    /// Whether what those withhold fails the request with "ask again", and is not passed over.
+    awaits_absences: bool,
 }
 
 impl Viewer {
@@ -40,6 +44,7 @@ impl Viewer {
         let ignored = IgnoredUsers::read(view.store(), &session.user_id, session.servers.clone())?;
         let known_until = view.status().log_end;
         let mut viewer = Self { joined_until, known_until, ..Self::joined(view, session, ignored) };
+        viewer.awaits_absences = viewer.is_joined();
         viewer.is_shut_out = joined_until == LogIndex::MIN
             && view.store().purge_of(view.id())? == Some(Purge::AwaitingRestart)
             && viewer.reach()?.is_none();
@@ -58,6 +63,8 @@ impl Viewer {
             ignored,
             is_shut_out: false,
             sees_erased: false,
+            absences: OnceLock::new(),
+            awaits_absences: false,
         }
     }
 
@@ -67,6 +74,11 @@ impl Viewer {
 
     pub(crate) fn ignoring_nobody(self) -> Self {
         Self { ignored: IgnoredUsers::default(), ..self }
+    }
+
+    /// For a sync, which one room must not fail.
+    pub(crate) fn without_waiting(self) -> Self {
+        Self { awaits_absences: false, ..self }
     }
 
     /// For finding what others have replied to, whose sender may be ignored or erased.
@@ -96,8 +108,46 @@ impl Viewer {
         Ok(self.view.is_erased(event) && self.membership_after(event)? != Some(Membership::Join))
     }
 
-    /// Of an ignored or erased user's events only the state is shown ("Ignoring Users").
+    /// A member is told to ask again for what an [`Absence`] withholds, since it is not known to be gone.
     pub(crate) fn may_see(&self, entry: &LogEntry) -> Result<bool> {
+        if !self.is_visible(entry)? {
+            return Ok(false);
+        }
+        match self.absence_over(entry)? {
+            Some(_) if self.awaits_absences => Err(Error::UnfetchedAbsence),
+            absence => Ok(absence.is_none()),
+        }
+    }
+
+    /// For an event that an answer only quotes, and can do without.
+    fn may_quote(&self, entry: Option<LogEntry>) -> Result<bool> {
+        let Some(entry) = entry else { return Ok(false) };
+        Ok(self.is_visible(&entry)? && self.absence_over(&entry)?.is_none())
+    }
+
+    /// The participation before which an [`Absence`] keeps `entry` from the user, if any does.
+    pub(crate) fn absence_over(&self, entry: &LogEntry) -> Result<Option<u32>> {
+        let (view, user) = (&self.view, &*self.session.user_id);
+        if entry.log_index.participation() >= view.status().log_end.participation()
+            || entry.event.target() == Some(user)
+        {
+            return Ok(None);
+        }
+        let absences = match self.absences.get() {
+            Some(known) => known,
+            None => view.absences_for(user).map(|read| self.absences.get_or_init(|| read))?,
+        };
+        for absence in absences.iter().filter(|it| it.withheld.contains(&entry.log_index)) {
+            // A scroll keeps its viewer while it fetches.
+            if view.is_absence_awaited(absence.participation, user)? {
+                return Ok(Some(absence.participation));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Of an ignored or erased user's events only the state is shown ("Ignoring Users").
+    fn is_visible(&self, entry: &LogEntry) -> Result<bool> {
         if self.is_shut_out
             || entry.event.state_key().is_none()
                 && (self.ignored.contains(entry.event.sender())
@@ -121,9 +171,7 @@ impl Viewer {
     /// It says what it replaced only to a user who may see one of the two there: whoever sees an
     /// event may also read the state before it.
     pub(crate) fn present_state(&self, event: Arc<Event>) -> Result<ClientEvent> {
-        let may_see = |event: &Event| -> Result<bool> {
-            self.view.log_entry(event.index)?.map_or(Ok(false), |entry| self.may_see(&entry))
-        };
+        let may_see = |event: &Event| self.may_quote(self.view.log_entry(event.index)?);
         let mut presented = self.present(event.clone(), Context::Alone)?;
         if let Some(replaced) = &presented.replaced
             && !may_see(&event)?
@@ -162,11 +210,10 @@ impl Viewer {
     /// Takes out of an event that the user is shown those parts that they may not read.
     pub(super) fn screen(&self, mut shown: Shown) -> Result<Shown> {
         shown.event = self.unless_erased(shown.event)?;
-        if let Some(redaction) = &mut shown.redacted_because {
-            let entry = self.view.entry_of(redaction.index)?;
-            if !entry.map_or(Ok(false), |entry| self.may_see(&entry))? {
-                *redaction = self.view.without_content(redaction);
-            }
+        if let Some(redaction) = &mut shown.redacted_because
+            && !self.may_quote(self.view.entry_of(redaction.index)?)?
+        {
+            *redaction = self.view.without_content(redaction);
         }
         Ok(shown)
     }

@@ -12,6 +12,7 @@ use wade_limits::reading::PAGE_EVENTS;
 use wade_rooms::{Cut, Excerpt, Links, LogEntry, Order, Room, View};
 use wade_store::{Batch, Store};
 
+use super::absences;
 use crate::{
     reading::{Bookmark, Token, Viewer},
     session::Session,
@@ -60,6 +61,7 @@ pub(super) async fn fetch_with_sequel(
     session: &Session,
     id: &EventId,
 ) -> Result<()> {
+    absences::fetch_over_event(remote, room, session, id).await?;
     if may_fetch(room, session).await? && fetch_alone(remote, room, id).await? != Existence::Denied
     {
         let id = id.to_owned();

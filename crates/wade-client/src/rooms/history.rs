@@ -18,7 +18,7 @@ use wade_rooms::{
 use wade_store::{Moment, Store};
 
 use super::{
-    StateWait,
+    StateWait, absences,
     excerpts::{self, Resumed, Side},
     no_such_event, not_in_room, require_access,
 };
@@ -45,6 +45,7 @@ pub(crate) async fn event(
     request: event::Request,
 ) -> Result<Json<ClientEvent>> {
     let room = rooms.caught_up(&request.room_id).await.ok_or_else(no_such_event)?;
+    absences::fetch_over_event(&remote, &room, &session, &request.event_id).await?;
     indexer.catch_up(&room).await;
     let read = || {
         let (session, id) = (session.clone(), request.event_id.clone());

@@ -1,5 +1,6 @@
 //! Making rooms, coming and going, speaking in them and reading them.
 
+mod absences;
 pub(crate) mod aliases;
 pub(crate) mod context;
 pub(crate) mod create;

@@ -11,6 +11,7 @@ use ruma::{
 };
 use serde::Serialize;
 use serde_json::{Value, json};
+use wade_federation::Remote;
 use wade_graph::{Graph, Pdu, Prefix};
 use wade_http::{JsonStream, Result};
 use wade_index::{
@@ -23,6 +24,7 @@ use wade_rooms::{Error, LogEntry, Rooms};
 use wade_store::{Store, accounts::Profile};
 
 use super::{
+    absences,
     context::{Presented, Surroundings, events_in},
     page_size, predecessor,
     search_pages::SearchToken,
@@ -102,7 +104,7 @@ struct Group {
 }
 
 pub(crate) async fn search(
-    (searches, rooms): (Searches, Rooms),
+    (searches, rooms, remote): (Searches, Rooms, Remote),
     session: Session,
     request: Request,
 ) -> Result<JsonStream> {
@@ -110,6 +112,7 @@ pub(crate) async fn search(
         return Ok(stream(json!({ "search_categories": {} })));
     };
     let resumed = request.next_batch.as_deref().map(SearchToken::parse).transpose()?;
+    absences::fetch_all_of((&searches.store, &rooms, &remote), &session.user_id).await?;
     let results = searches.run(session.user_id.clone(), move |store| {
         let viewers = viewers(store, &rooms, &session, &criteria.filter)?;
         answer(&viewers, &criteria, resumed)

@@ -232,7 +232,7 @@ pub(super) fn left(
     let at_since = mark_at_since(view, ask)?;
     let seen = at_since.map_or(LogIndex::MIN, |mark| mark.log_end);
     let start = Start::of(view, ask, record, at_since)?;
-    let viewer = Viewer::new(view, ask.session.clone())?;
+    let viewer = Viewer::new(view, ask.session.clone())?.without_waiting();
     let shown_outside = shown_outside(ask, record);
     let is_untold = |left: &Mark| left.log_end > seen || start.followed().is_some();
 

@@ -180,7 +180,10 @@ impl Remote {
         let has_moved = time::timeout(DEADLINE, joined(work)).await.unwrap_or(Ok(false))?;
         Ok(match !has_moved && progress().await? == Some((before, floor)) {
             false => Backfill::Grown,
-            true if self.stuck.is_lost(&(room.id().to_owned(), before)) => Backfill::Lost,
+            true if self.stuck.is_lost(&(room.id().to_owned(), before)) => {
+                room.give_up_absence(participation).await?;
+                Backfill::Lost
+            }
             true => Backfill::NotYet,
         })
     }

@@ -101,11 +101,6 @@ known_issues! { joins_lost_with_their_witness:
         => "Sam lacks the message under the lost join",
 }
 
-known_issues! { crossed_visits:
-    a_short_visit_shows_no_message_that_was_redacted_before_it
-        => "Carol first joined after the redaction",
-}
-
 fixed! { lost_targets:
     a_redaction_during_an_absence_is_applied_through_synapse,
     a_redacted_redaction_is_applied_after_an_outage,
@@ -282,6 +277,7 @@ fixed! { backdating:
 }
 
 fixed! { redacted_copies:
+    a_short_visit_shows_no_message_that_was_redacted_before_it,
     a_redaction_during_an_absence_is_applied_through_a_later_resident,
     a_redaction_that_first_came_stripped_reaches_clients,
     a_kicks_reason_is_not_taken_for_a_redactions_target,

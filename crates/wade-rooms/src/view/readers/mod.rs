@@ -5,6 +5,7 @@
 //! by whatever route it asks. No clock, depth or timer enters either answer, but that every member reads
 //! a sticky event until it expires, and where [nobody can tell](untold) the state.
 
+mod absences;
 mod basis;
 mod removed_servers;
 mod servers;
@@ -12,6 +13,7 @@ mod stays;
 mod untold;
 mod users;
 
+pub use self::absences::Absence;
 pub(super) use self::{
     basis::Basis,
     servers::{Share, is_about},

@@ -101,3 +101,61 @@ async fn a_newcomer_shows_no_redacted_topic_though_its_own_server_has_missed_the
     let shown = timeout(Duration::from_mins(1), eventually("it is back", is_back)).await;
     assert!(shown.is_err(), "known issue: a newcomer fetches a redacted topic back");
 }
+
+#[tokio::test]
+async fn a_new_member_is_told_to_ask_again_for_an_old_message_until_our_absence_is_fetched() {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
+    let ((ada, room), bob, cleo) =
+        tokio::join!(public_room(&hub), home.user("bob"), home.user("cleo"));
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    let (secret, kept) = (ada.say(&room, "My password").await, ada.say(&room, "My hobby").await);
+    bob.sees(&room, &kept).await;
+    bob.leave(&room).await;
+    let member = format!("m.room.member/{}", bob.id);
+    let is_out = async || ada.content(&room, &member).await.ok()["membership"] == "leave";
+    eventually("Bob is out", async || is_out().await.then_some(())).await;
+    assert_eq!(redact(&ada, &room, &secret).await, 200);
+    for _ in 0..200 {
+        ada.say(&room, "More").await;
+    }
+    gate.hold("/backfill/");
+    cleo.join(&room, hub.name()).await;
+    converge(&cleo, &ada, &room).await;
+
+    let search = json!({ "search_categories": { "room_events": { "search_term": "password" } } });
+    let (id, context) = (escape(&secret), format!("/rooms/{room}/context/{}", escape(&secret)));
+    let answers =
+        tokio::join!(cleo.event(&room, &id), cleo.get(&context), cleo.post("/search", search));
+    assert_eq!([answers.0.status, answers.1.status, answers.2.status], [503; 3]);
+    assert_eq!(bob.event(&room, &escape(&kept)).await.ok()["content"]["body"], "My hobby");
+
+    gate.release();
+    let shown = async || Some(cleo.event(&room, &id).await).filter(|it| it.status != 503);
+    assert_eq!(eventually("it is known", shown).await.ok()["content"], json!({}));
+    assert_eq!(cleo.event(&room, &escape(&kept)).await.ok()["content"]["body"], "My hobby");
+}
+
+#[tokio::test]
+async fn an_absence_that_no_server_gives_keeps_no_old_message_from_a_new_member() {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
+    let ((ada, room), bob, cleo) =
+        tokio::join!(public_room(&hub), home.user("bob"), home.user("cleo"));
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    let old = ada.say(&room, "My hobby").await;
+    bob.sees(&room, &old).await;
+    bob.leave(&room).await;
+    for _ in 0..40 {
+        ada.say(&room, "More").await;
+    }
+    let nothing = json!({ "origin": hub.name(), "origin_server_ts": 0, "pdus": [] });
+    gate.invent("/backfill/", nothing);
+    cleo.join(&room, hub.name()).await;
+    converge(&cleo, &ada, &room).await;
+
+    let shown = async || Some(cleo.event(&room, &escape(&old)).await).filter(|it| it.status != 503);
+    assert_eq!(eventually("it is given up", shown).await.ok()["content"]["body"], "My hobby");
+}

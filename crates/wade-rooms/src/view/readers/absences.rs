@@ -1,0 +1,97 @@
+//! What we hold from before an absence may have been redacted during it (ruling 26).
+//!
+//! Until the absence has been fetched, a user reads only as much of that as they could read before it.
+
+use std::ops::Range;
+
+use ruma::UserId;
+use serde::{Deserialize, Serialize};
+use wade_graph::{Membership, Slot};
+use wade_store::{Batch, rooms::LogIndex};
+
+use crate::{Result, Room, View};
+
+/// How many of a user's member events are followed back to find their last stay before an absence.
+const MAX_STEPS: usize = 256;
+
+/// The time before a participation in which we were out of the room, and which is not all fetched.
+#[derive(Clone, Debug)]
+pub struct Absence {
+    pub participation: u32,
+    /// The earlier rows that are kept from one user meanwhile.
+    pub withheld: Range<LogIndex>,
+}
+
+/// The participation in which no server would give the rest of an absence.
+#[derive(Serialize, Deserialize)]
+enum GivenUp {
+    V1(u32),
+}
+
+fn given_up_field(participation: u32) -> String {
+    format!("absence given up {participation}")
+}
+
+impl View {
+    /// The absences that keep anything from `user`, the latest first.
+    pub fn absences_for(&self, user: &UserId) -> Result<Vec<Absence>> {
+        let mut absences = Vec::new();
+        for participation in (2..=self.status.log_end.participation()).rev() {
+            if self.is_absence_awaited(participation, user)? {
+                let end = LogIndex::floor_of(participation);
+                let withheld = self.read_before(participation, user)?..end;
+                absences
+                    .extend((!withheld.is_empty()).then_some(Absence { participation, withheld }));
+            }
+        }
+        Ok(absences)
+    }
+
+    /// Peers refuse history to a server that has left, and that looks like a loss. So a loss opens
+    /// nothing to a user who is out, and nothing after our next join.
+    pub fn is_absence_awaited(&self, participation: u32, user: &UserId) -> Result<bool> {
+        if self.gap(participation)?.is_none() {
+            return Ok(false);
+        }
+        Ok(!self.has_given_up(participation)? || !self.is_joined(user)?)
+    }
+
+    fn has_given_up(&self, participation: u32) -> Result<bool> {
+        let given_up = self.store().room_field(self.number(), &given_up_field(participation))?;
+        Ok(given_up.is_some_and(|GivenUp::V1(then)| then == self.status.log_end.participation()))
+    }
+
+    /// Where the last stay of `user` ended that began before `participation`.
+    fn read_before(&self, participation: u32, user: &UserId) -> Result<LogIndex> {
+        let end = LogIndex::floor_of(participation);
+        let departure = self.membership(user)?.and_then(|record| record.departure);
+        let left = departure.map(|mark| mark.log_end).filter(|&left| left <= end);
+        let first = self.store().log_row(self.number(), LogIndex::start_of(participation))?;
+        let member = self.status.state.known().event(self, Slot::member(user))?;
+        let (mut stayed_until, mut replaced_at) = (None, end);
+        for member in member.map_or(Ok(Vec::new()), |it| self.member_line(it, MAX_STEPS))? {
+            // Events are numbered as they are stored, and an old join need not have a row.
+            if member.membership() == Some(Membership::Join)
+                && first.is_some_and(|first| member.index < first.event)
+            {
+                stayed_until = Some(replaced_at);
+                break;
+            }
+            replaced_at = self.meta(member.index)?.log_index.map_or(end, |row| row.min(end));
+        }
+        Ok(left.max(stayed_until).unwrap_or(LogIndex::MIN))
+    }
+}
+
+impl Room {
+    /// Records that no server gives the rest of the history before `participation`.
+    pub async fn give_up_absence(&self, participation: u32) -> Result<()> {
+        if participation > 1 && !self.read(move |view| view.has_given_up(participation)).await? {
+            let (cache, mut batch) = (self.cache(), Batch::default());
+            let now = GivenUp::V1(self.status().log_end.participation());
+            batch.set_room_field(cache.number, &given_up_field(participation), &now);
+            cache.store.commit(batch).await?;
+        }
+        Ok(())
+    }
+}
