@@ -216,6 +216,7 @@ impl Services {
                 accounts.clone(),
                 limiters.clone(),
                 notices.clone(),
+                remote.clone(),
                 state_wait,
             ),
             email_links: EmailLinks {

@@ -7,6 +7,7 @@ use wade_http::MatrixError;
 /// Whether a suspended user may make a request to `path` that is not read-only. They may search,
 /// look after their own account and withdraw. Whatever is not listed here is refused. The action on a
 /// delayed event may be named in the body, so the scheduler refuses all but a cancellation.
+/// Whose event a redaction names is checked when it is sent.
 pub(crate) fn permits(path: &str) -> bool {
     let Some(versioned) = path.strip_prefix("/_matrix/client/") else { return false };
     matches!(
@@ -19,6 +20,7 @@ pub(crate) fn permits(path: &str) -> bool {
             | ["account", "deactivate" | "password"]
             | ["user", _, "filter" | "account_data" | "rooms", ..]
             | ["rooms", _, "leave" | "forget" | "redact" | "receipt" | "read_markers", ..]
+            | ["rooms", _, "send", "m.room.redaction", _]
     )
 }
 

@@ -16,6 +16,7 @@ mod lost_joins;
 mod lost_settings;
 mod membership_at_peer;
 mod omitted;
+mod senders;
 mod state_sieve;
 mod sticky;
 mod stuck_gaps;

@@ -102,7 +102,9 @@ async fn add(
     Wish { delay_ms: delay, state_key, content }: Wish,
     extras: Extras,
 ) -> Result<Json<Value>> {
-    if delay == 0 {
+    if session.is_suspended {
+        return Err(suspension::refusal());
+    } else if delay == 0 {
         return Err(MatrixError::invalid_param("The delay must be over 0"));
     } else if delay > LONGEST_DELAY_MS {
         return Err(MatrixError::bad_request(

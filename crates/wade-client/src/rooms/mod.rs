@@ -18,6 +18,7 @@ pub(crate) mod mutual;
 mod notices;
 pub(crate) mod preview;
 mod profile_announcer;
+mod redacting;
 pub(crate) mod relations;
 mod scheduler;
 pub(crate) mod search;

@@ -12,6 +12,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::{sync::Notify, time::sleep};
 use wade_accounts::Accounts;
+use wade_federation::Remote;
 use wade_graph::{Draft, Membership};
 use wade_http::{MatrixError, Result};
 use wade_limits::users::{FINALISED_EVENTS, SCHEDULED_EVENTS};
@@ -48,6 +49,7 @@ pub(crate) struct Scheduler {
     accounts: Accounts,
     limiters: Arc<Limiters>,
     notices: Notices,
+    remote: Remote,
     rooms: Rooms,
     state_wait: StateWait,
     store: Store,
@@ -78,11 +80,12 @@ impl Scheduler {
         accounts: Accounts,
         limiters: Arc<Limiters>,
         notices: Notices,
+        remote: Remote,
         state_wait: StateWait,
     ) -> Self {
         let (turns, added) = (Turns::new(1).into(), Arc::default());
         let scheduler =
-            Self { accounts, limiters, notices, rooms, state_wait, store, turns, added };
+            Self { accounts, limiters, notices, remote, rooms, state_wait, store, turns, added };
         spawn_service("delayed events", scheduler.clone().run());
         scheduler
     }
@@ -250,7 +253,7 @@ impl Scheduler {
         if draft.stated_membership() == Some(Membership::Leave) {
             self.notices.check_may_leave(&event.sender, room.id()).await?;
         }
-        send(self.state_wait, &room, draft, transaction_of(event)).await
+        send((self.state_wait, &self.remote), &room, draft, transaction_of(event), false).await
     }
 
     async fn sent_as(&self, event: &DelayedEvent) -> Result<Option<OwnedEventId>> {

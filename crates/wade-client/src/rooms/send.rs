@@ -1,7 +1,7 @@
 //! Sending messages, redactions and state.
 
 use ruma::{
-    EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedTransactionId, OwnedUserId,
+    MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedTransactionId, OwnedUserId,
     api::client::{
         message::send_message_event::v3 as send_message, redact::redact_event::v3 as redact,
         state::send_state_event::v3 as send_state,
@@ -12,12 +12,13 @@ use wade_federation::Remote;
 use wade_graph::{AuthEvents, Draft, Graph, Membership, ServerAcl, Slot};
 use wade_http::{Incoming, MatrixError, Result};
 use wade_index::Indexer;
-use wade_rooms::{ClientTransaction, Room, Rooms, SendCondition, View};
+use wade_rooms::{ClientTransaction, Room, Rooms, View};
 
 use super::{
-    Aliases, Invites, Memberships, Notices, StateWait, content_from, find, relations, texts,
+    Aliases, Invites, Memberships, Notices, StateWait, content_from, find, redacting, relations,
+    texts,
 };
-use crate::{session::Session, suspension};
+use crate::session::Session;
 
 /// Other servers refuse an event that is dated past the validity of our key, and everything after it
 /// would then wait for it.
@@ -43,29 +44,27 @@ pub(super) async fn send_message(
     let room =
         state_wait.find_for_sender((&rooms, &remote), &request.room_id, &draft.sender).await?;
     let room = room.dated(date(&session, request.timestamp)?);
+    let is_suspended = session.is_suspended;
     relations::check_new(&indexer, &room, session, &draft, &transaction).await?;
-    Ok(send_message::Response::new(send(state_wait, &room, draft, transaction).await?))
+    let sent = send((state_wait, &remote), &room, draft, transaction, is_suspended);
+    Ok(send_message::Response::new(sent.await?))
 }
 
 pub(crate) async fn redact(
-    (rooms, state_wait): (Rooms, StateWait),
+    (rooms, state_wait, remote): (Rooms, StateWait, Remote),
     session: Session,
     request: redact::Request,
 ) -> Result<redact::Response> {
     let room = find(&rooms, &request.room_id).await?;
     let transaction = transaction(&session, format!("redact/{}", request.event_id), request.txn_id);
-    if session.is_suspended && sent_under(&room, transaction.clone()).await?.is_none() {
-        let target = request.event_id.clone();
-        let target = room.read(move |view| view.find(&target)).await?;
-        target.filter(|it| it.sender() == session.user_id).ok_or_else(suspension::refusal)?;
-    }
     let draft = Draft {
         sender: session.user_id,
         kind: TimelineEventType::RoomRedaction,
         state_key: None,
         content: texts([("redacts", Some(request.event_id.into())), ("reason", request.reason)]),
     };
-    Ok(redact::Response::new(send(state_wait, &room, draft, transaction).await?))
+    let sent = send((state_wait, &remote), &room, draft, transaction, session.is_suspended);
+    Ok(redact::Response::new(sent.await?))
 }
 
 pub(super) async fn send_state(
@@ -162,26 +161,22 @@ fn transaction(session: &Session, scope: String, id: OwnedTransactionId) -> Clie
     ClientTransaction { user, device, scope, id }
 }
 
+/// A sender who `is_suspended` comes here only with a redaction.
 pub(super) async fn send(
-    state_wait: StateWait,
+    parts @ (state_wait, _): (StateWait, &Remote),
     room: &Room,
-    mut draft: Draft,
+    draft: Draft,
     transaction: ClientTransaction,
+    is_suspended: bool,
 ) -> Result<OwnedEventId> {
     if draft.kind != TimelineEventType::RoomRedaction {
         return state_wait.send(room, draft, Some(transaction)).await;
     }
-    let room = &room.provided(SendCondition::MayRedact);
     // A repeat is answered even if its sender could no longer redact.
-    if let Some(id) = sent_under(room, transaction.clone()).await? {
-        return Ok(id);
+    match sent_under(room, transaction.clone()).await? {
+        Some(id) => Ok(id),
+        None => redacting::send(parts, room, draft, transaction, is_suspended).await,
     }
-    draft = room.read(|view| check_redaction(view, &draft).map(|()| draft)).await?;
-    let asked = draft.clone();
-    if let Some(repeat) = room.read(move |view| repeat_before(view, asked)).await? {
-        state_wait.send(room, repeat, None).await?;
-    }
-    state_wait.send(room, draft, Some(transaction)).await
 }
 
 pub(super) async fn sent_under(
@@ -193,36 +188,4 @@ pub(super) async fn sent_under(
         index.map(|index| Ok(view.event(index)?.id().to_owned())).transpose()
     })
     .await
-}
-
-fn target_of(redaction: &Draft) -> Result<&EventId> {
-    let target = redaction.content.get("redacts").and_then(|id| id.as_str()?.try_into().ok());
-    target.ok_or_else(|| MatrixError::bad_json("`redacts` must be an event ID"))
-}
-
-/// Before room version 11, a redaction loses its target together with its reason, and a server that has
-/// missed it could never apply it. So if `draft` takes such a reason back, this repeats the redaction without one.
-fn repeat_before(view: &View, draft: Draft) -> Result<Option<Draft>> {
-    let version = view.version();
-    let Some(first) = view.find(target_of(&draft)?)? else { return Ok(None) };
-    let first = view.shown(first)?.event;
-    let Some(target) = first.redacts(version) else { return Ok(None) };
-    let repeat = Draft { content: texts([("redacts", Some(target.into()))]), ..draft.clone() };
-    let is_needed = !version.rules().redaction.content_field_redacts
-        && first.content().get() != "{}"
-        && view.is_for_clients(&first)?;
-    let is_allowed = view.allows_redaction(&draft)? && view.allows_redaction(&repeat)?;
-    Ok((is_needed && is_allowed && check_redaction(view, &repeat).is_ok()).then_some(repeat))
-}
-
-fn check_redaction(view: &View, draft: &Draft) -> Result<()> {
-    let target = view.find(target_of(draft)?)?;
-    // To most servers a redacted ACL allows nobody, so they would never take the event that replaces it.
-    if target.as_ref().is_some_and(|it| it.slot() == Some(Slot::of(StateEventType::RoomServerAcl)))
-    {
-        return Err(MatrixError::forbidden(
-            "A server ACL cannot be redacted. Set a new one instead",
-        ));
-    }
-    Ok(())
 }

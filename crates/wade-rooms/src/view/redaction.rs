@@ -4,7 +4,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use ruma::OwnedEventId;
-use wade_graph::{Draft, Event, EventIndex, Graph, PackedPdu};
+use wade_graph::{AuthEvents, Draft, Event, EventIndex, Graph, PackedPdu};
 
 use crate::{
     PackedEvent, Result, View,
@@ -147,7 +147,15 @@ impl View {
     /// That includes one without a target: a client may look where other room versions name it.
     pub(super) fn is_void_redaction(&self, event: &Event) -> Result<bool> {
         let Some(target) = event.redacts(self.version()) else { return Ok(event.is_redaction()) };
-        let is_own = self.find(&target)?.is_some_and(|target| is_by_same_server(event, &target));
+        let is_own = match self.find(&target)? {
+            Some(target) => is_by_same_server(event, &target),
+            // Without the power, our user's is sent only once a peer has shown that the target is theirs.
+            None => {
+                event.sender().server_name() == self.status().us
+                    && !AuthEvents::load(self, &event.auth)?
+                        .may_redact(self.version(), event.sender())
+            }
+        };
         Ok(!is_own && !self.cache.has_power_to_redact(event)?)
     }
 }

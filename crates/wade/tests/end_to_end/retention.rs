@@ -404,7 +404,6 @@ async fn an_erased_reply_in_a_thread_marks_only_that_thread_as_read() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an expired message cannot be redacted by its sender")]
 async fn a_user_can_redact_their_own_expired_message() {
     let world = World::new();
     let (hub, mut tidy) = (world.wade().await, Server::new(&world));
@@ -419,9 +418,13 @@ async fn a_user_can_redact_their_own_expired_message() {
     eventually("the last has come", async || stores(&tidy, "zq-the-last").then_some(())).await;
     forgets(&tidy, "zq-the-last").await;
 
-    let answer = bob.put(&format!("/rooms/{room}/redact/{}/1", escape(&regret)), json!({})).await;
-    assert!(
-        answer.status == 200,
-        "known issue: an expired message cannot be redacted by its sender"
-    );
+    let (path, cleo) =
+        (format!("/rooms/{room}/redact/{}/1", escape(&regret)), tidy.user("cleo").await);
+    cleo.join(&room, tidy.name()).await;
+    cleo.put(&path, json!({})).await.refused(403, "M_FORBIDDEN");
+    let redaction = bob.put(&path, json!({})).await.text("event_id");
+
+    bob.sees(&room, &redaction).await;
+    ada.sees(&room, &redaction).await;
+    assert_eq!(ada.event(&room, &escape(&regret)).await.ok()["content"], json!({}));
 }

@@ -402,6 +402,7 @@ fixed! { encryption:
 }
 
 fixed! { clients:
+    a_suspended_user_can_redact_by_send,
     a_lazy_client_learns_of_a_ban_that_has_expired,
     a_redacted_event_is_not_judged_by_its_content,
     a_redacted_invite_does_not_leave_a_newcomers_state_interim,
@@ -438,8 +439,6 @@ known_issues! { client_views:
         => "one connection was given a message 2 times",
     num_live_counts_the_new_events_of_a_timeline
         => "num_live is 2 for 1 new events; num_live is 1 for 3 new events",
-    a_suspended_user_can_redact_by_send
-        => "redacting his own message gives 403 M_USER_SUSPENDED",
     an_expired_mention_is_not_counted
         => "an expired mention counts (1, 1), and after a restart (0, 0)",
 }
