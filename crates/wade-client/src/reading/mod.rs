@@ -20,7 +20,7 @@ pub(crate) use self::{
     format::Format,
     listing::{JoinedMembers, Listing, stream},
     page::{Page, Scan},
-    since::Since,
+    since::{Since, is_followed_until},
     token::{Bookmark, Token},
     unsent::Unsent,
     viewer::{DELAYED_SCOPE, Viewer},

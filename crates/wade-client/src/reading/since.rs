@@ -4,9 +4,11 @@
 //! So all its later tokens say when the loss was (journal/lost-disks.md). Clocks may be wrong, so every
 //! token also has the latest date that its holder has been shown.
 
+use ruma::UserId;
 use serde::{Serialize, Serializer};
+use wade_graph::Membership;
 use wade_http::MatrixError;
-use wade_rooms::{Result, View};
+use wade_rooms::{LogIndex, Mark, Result, View};
 use wade_store::{Loss, Store, StreamPosition, change_index::MemoryPosition};
 
 use super::{Token, Unsent};
@@ -85,9 +87,42 @@ impl Since {
     }
 
     /// How far the client is sure to have followed one room.
-    pub(crate) fn in_room(&self, view: &View) -> Result<Token> {
-        Ok(self.untold_loss(view)?.map_or(self.token, |loss| shared(loss, view.store())))
+    pub(crate) fn in_room(&self, view: &View, user: &UserId) -> Result<Token> {
+        let token = self.untold_loss(view)?.map_or(self.token, |loss| shared(loss, view.store()));
+        let (Token::Stream(moment, memory), Some(until)) = (token, self.lazy_until) else {
+            return Ok(token);
+        };
+        // A partial room is held back from a client that is not lazy, while its token moves on (ruling 7).
+        let held = token.mark(view)?.filter(|it| it.state.is_partial() && until < moment.position);
+        let Some(held) = held else { return Ok(token) };
+        if held.state.known_membership(view, user)? != Some(Membership::Join) {
+            return Ok(token);
+        } else if is_followed_until(view, user, until, held)? {
+            return Ok(Token::Stream(view.store().moment(until), memory));
+        }
+        let left = view.membership(user)?.and_then(|record| record.departure);
+        Ok(Token::Place(left.map_or(LogIndex::MIN, |it| it.log_end.min(held.log_end)), moment))
     }
+}
+
+/// Whether a client was shown the room at its last lazy answer, `until`, and has heard nothing of it from then to `held`.
+pub(crate) fn is_followed_until(
+    view: &View,
+    user: &UserId,
+    until: StreamPosition,
+    held: Mark,
+) -> Result<bool> {
+    if until == StreamPosition::default() || !held.state.is_partial() {
+        return Ok(false);
+    }
+    let Some(shown) = view.mark(until)?.filter(|it| it.state.is_partial()) else {
+        return Ok(false);
+    };
+    let left = view.membership(user)?.and_then(|record| record.departure);
+    Ok(shown.log_end.participation() == held.log_end.participation()
+        && shown.state.known_membership(view, user)? == Some(Membership::Join)
+        // A departure is never held back.
+        && left.is_none_or(|left| left.log_end <= shown.log_end || left.log_end > held.log_end))
 }
 
 fn shared(loss: Loss, store: &Store) -> Token {

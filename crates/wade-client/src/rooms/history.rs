@@ -113,7 +113,8 @@ pub(crate) async fn messages(
     let (start, end) = (Since::parse(start, &store)?, Token::parse(end, &store)?);
     let room =
         state_wait.find_for_reader((&rooms, &remote), &request.room_id, &session.user_id).await?;
-    let start = room.read(move |view| start.map(|it| it.in_room(view)).transpose()).await?;
+    let user = session.user_id.clone();
+    let start = room.read(move |view| start.map(|it| it.in_room(view, &user)).transpose()).await?;
     let (mut from, to) = if direction == Direction::Forward { (start, end) } else { (end, start) };
     if let Some(Token::Excerpt(number, _)) = from {
         require_access(&room, &session).await?;

@@ -4,12 +4,12 @@
 
 use std::borrow::Cow;
 
-use wade_graph::Membership;
 use wade_poll::UserRoom;
 use wade_rooms::Result;
 use wade_store::change_index::Cursor;
 
 use super::{Ask, update::has_moved};
+use crate::reading::is_followed_until;
 
 impl Ask {
     pub(super) fn held_back_by_synapse_after(&self) -> Option<u64> {
@@ -33,13 +33,8 @@ pub(super) fn resume<'a>(mut ask: Cow<'a, Ask>, room: &UserRoom) -> Result<Cow<'
         return Ok(ask);
     };
     let view = graph.view();
-    if until != Default::default()
-        && let Some(held) = view.mark(since)?.filter(|mark| mark.state.is_partial())
-        && let Some(shown) = view.mark(until)?.filter(|mark| mark.state.is_partial())
-        && shown.log_end.participation() == held.log_end.participation()
-        && shown.state.known_membership(&view, &ask.session.user_id)? == Some(Membership::Join)
-        // A departure is never held back.
-        && room.record.departure.is_none_or(|left| left.log_end <= shown.log_end || left.log_end > held.log_end)
+    if let Some(held) = view.mark(since)?
+        && is_followed_until(&view, &ask.session.user_id, until, held)?
     {
         ask.to_mut().since = Some(Cursor { position: until, ..Cursor::default() });
     }

@@ -402,6 +402,7 @@ fixed! { encryption:
 }
 
 fixed! { clients:
+    the_gap_of_a_room_that_was_held_back_has_its_messages,
     a_suspended_user_can_redact_by_send,
     a_lazy_client_learns_of_a_ban_that_has_expired,
     a_redacted_event_is_not_judged_by_its_content,
@@ -433,8 +434,6 @@ fixed! { clients:
 }
 
 known_issues! { client_views:
-    the_gap_of_a_room_that_was_held_back_has_its_messages
-        => "the sync and its gap have 3 of 8 messages",
     sliding_sync_repeats_no_event_after_a_restart
         => "one connection was given a message 2 times",
     num_live_counts_the_new_events_of_a_timeline
