@@ -1,6 +1,6 @@
 //! What counts as a word, and a Bloom filter of a block's words.
 
-use std::collections::HashSet;
+use std::{cell::LazyCell, collections::HashSet};
 
 use ruma::events::TimelineEventType;
 use serde::Deserialize;
@@ -70,20 +70,40 @@ fn stands_alone(c: char) -> bool {
         | '\u{3040}'..='\u{30ff}' | '\u{3400}'..='\u{9fff}' | '\u{20000}'..='\u{3ffff}')
 }
 
+/// The stretches of `term` in which characters spell a word together. A Chinese character has a meaning
+/// of its own, and in Japanese a change of script begins a word.
+fn runs(term: &str) -> impl Iterator<Item = String> {
+    let script = |c: &char| match c {
+        _ if !stands_alone(*c) || is_separator(*c) => None,
+        '\u{3400}'.. => None,
+        '\u{30a0}'.. => Some("katakana"),
+        _ => Some("other"),
+    };
+    let chars = Vec::from_iter(term.chars());
+    let runs = chars.chunk_by(|a, b| script(a).is_some() && script(a) == script(b));
+    Vec::from_iter(runs.filter(|run| run.len() > 1).map(String::from_iter)).into_iter()
+}
+
+/// Spaces and punctuation. The vowel and tone marks of scripts without spaces are part of their words.
+fn is_separator(c: char) -> bool {
+    !c.is_alphanumeric() && !stands_alone(c)
+        || matches!(c, '\u{e4f}' | '\u{e5a}' | '\u{e5b}' | '\u{104a}' | '\u{104b}'
+            | '\u{17d4}'..='\u{17d6}' | '\u{17d8}'..='\u{17da}' | '\u{30a0}' | '\u{30fb}')
+}
+
 /// The words that a text must all have, in lower case.
 #[derive(Clone, Debug)]
 pub struct Query {
     words: Vec<String>,
-    /// Its stretches in scripts without spaces, which the text must have unbroken.
+    /// Its [`runs`], which the text must have with nothing but separators in them.
     runs: Vec<String>,
 }
 
 impl Query {
     pub fn new(term: &str) -> Self {
-        let runs = term.split(|c| !stands_alone(c)).filter(|run| run.chars().count() > 1);
         Self {
             words: split(&term.to_lowercase()).take(SEARCH_WORDS).map(str::to_owned).collect(),
-            runs: runs.take(SEARCH_WORDS).map(str::to_owned).collect(),
+            runs: runs(term).take(SEARCH_WORDS).collect(),
         }
     }
 
@@ -112,7 +132,8 @@ impl Query {
             None => word == wanted,
         };
         let text = text.to_lowercase();
-        if !self.runs.iter().all(|run| text.contains(run))
+        let unbroken = LazyCell::new(|| text.replace(is_separator, ""));
+        if !self.runs.iter().all(|run| unbroken.contains(run))
             || !self.words.iter().all(|wanted| split(&text).any(|word| finds(wanted, word)))
         {
             return None;
@@ -191,6 +212,24 @@ mod tests {
         {
             let query = Query::new(term);
             assert!(query.rank(has).is_some() && query.rank(lacks).is_none(), "{term}");
+        }
+    }
+
+    #[test]
+    fn words_in_a_script_without_spaces_are_found_with_something_between_them() {
+        for (first, between, second) in [
+            ("北京", "的", "天气"),
+            ("ジョン", "・", "スミス"),
+            ("りんご", "の", "ジュース"),
+            ("東京", "の", "タワー"),
+            ("ភាសា", "\u{200b}", "ខ្មែរ"),
+            ("ရန်ကုန်", "၊", "မန္တလေး"),
+            ("นมสด", " ", "อร่อย"),
+        ] {
+            let (with, without) = ([first, between, second].concat(), [first, second].concat());
+            let (query, filter) =
+                (Query::new(&without), WordFilter::of([with.clone()].into_iter()));
+            assert!(query.rank(&with).is_some() && filter.may_match(&query), "{with}");
         }
     }
 
