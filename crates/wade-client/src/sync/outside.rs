@@ -109,7 +109,13 @@ pub(super) fn left(
     let state = StateEvents::Outside(Vec::from_iter(is_state.then(|| event.clone())));
     let events = Vec::from_iter(is_news.then_some(TimelineEvent::Outside(event)));
     RoomEntry {
-        timeline: TimelineSection { events, limited: false, prev_batch: None, latest_date: 0 },
+        timeline: TimelineSection {
+            events,
+            limited: false,
+            prev_batch: None,
+            latest_date: 0,
+            rows: Vec::new(),
+        },
         state: StateSection::new(ask.style, state),
         sticky: Default::default(),
         summary: None,

@@ -195,6 +195,9 @@ pub(super) struct TimelineSection {
     /// The latest `origin_server_ts` of those events that are in the room's log.
     #[serde(skip)]
     pub latest_date: u64,
+    /// Their rows.
+    #[serde(skip)]
+    pub rows: Vec<wade_rooms::LogIndex>,
 }
 
 impl TimelineSection {

@@ -377,6 +377,7 @@ impl Window<'_> {
         timeline.limited |= redactions.needs_gap;
         state.events.extend(redactions.restored);
         let latest_date = timeline.entries.iter().map(|it| it.event.origin_server_ts()).max();
+        let rows = timeline.entries.iter().map(|entry| entry.log_index).collect();
         let events = timeline.entries.into_iter().map(|entry| entry.event);
         // A client that has missed nothing is shown every child, and aggregates them itself.
         let events = match timeline.limited || ask.since.is_none() || ask.expands_timeline {
@@ -400,6 +401,7 @@ impl Window<'_> {
                 limited: timeline.limited,
                 prev_batch: Some(Token::Place(timeline.start, now)),
                 latest_date: latest_date.map_or(0, |date| date.get().into()),
+                rows,
             },
             state: StateSection::new(ask.style, StateEvents::Held(listing)),
             sticky: StickySection::default(),

@@ -402,6 +402,7 @@ fixed! { encryption:
 }
 
 fixed! { clients:
+    num_live_counts_the_new_events_of_a_timeline,
     the_gap_of_a_room_that_was_held_back_has_its_messages,
     a_suspended_user_can_redact_by_send,
     a_lazy_client_learns_of_a_ban_that_has_expired,
@@ -436,8 +437,6 @@ fixed! { clients:
 known_issues! { client_views:
     sliding_sync_repeats_no_event_after_a_restart
         => "one connection was given a message 2 times",
-    num_live_counts_the_new_events_of_a_timeline
-        => "num_live is 2 for 1 new events; num_live is 1 for 3 new events",
     an_expired_mention_is_not_counted
         => "an expired mention counts (1, 1), and after a restart (0, 0)",
 }

@@ -30,10 +30,13 @@ use crate::{
         account_data::AccountDataUpdate,
         ask::Ask,
         outside,
-        response::{Events, Extras, RawFields, RoomEntry, StateEvents, TimelineEvent, Withdrawn},
+        response::{
+            Events, Extras, RawFields, RoomEntry, StateEvents, TimelineEvent, TimelineSection,
+            Withdrawn,
+        },
         sent_members::SentInRoom,
         summary::Summary,
-        update::{JoinedUpdate, RoomUpdate},
+        update::{JoinedUpdate, RoomUpdate, has_moved},
     },
 };
 
@@ -332,7 +335,7 @@ impl<'v> Visit<'v> {
             }
             RoomUpdate::Left(mut entry) | RoomUpdate::LeftMeanwhile(mut entry) => {
                 entry.timeline.limited |= may_be_behind && entry.timeline.prev_batch.is_some();
-                let live = entry.timeline.events.len().min(usize::from(context.since.is_some()));
+                let live = live_events(&entry.timeline, room, context)?;
                 (result.initial, result.events) = (ask.since.is_none(), Some(events(*entry, live)));
                 if result.initial {
                     result.describe_departure(room, &ask.session.user_id)?;
@@ -342,7 +345,7 @@ impl<'v> Visit<'v> {
                 result.initial = update.is_new;
                 result.unstable_expanded_timeline = ask.expands_timeline && !update.is_new;
                 result.bump_stamp = bump_stamp(&update, &ask, context)?;
-                let live = live_events(&update, context)?;
+                let live = live_events(&update.entry.timeline, room, context)?;
                 let JoinedUpdate { mut entry, view, end, .. } = *update;
                 // Without either, the state has not changed.
                 if entry.summary.is_some() || entry.partial_state.is_some() {
@@ -369,18 +372,21 @@ fn events(entry: RoomEntry, num_live: usize) -> RoomEvents {
     }
 }
 
-fn live_events(
-    JoinedUpdate { entry, view, end, .. }: &JoinedUpdate,
-    context: &Context,
-) -> Result<usize> {
-    let Some(since) = context.since else { return Ok(0) };
-    let start = view.mark(since.position)?.map_or(LogIndex::MIN, |mark| mark.log_end);
-    let limit = entry.timeline.events.len();
-    Ok(view.log(start..end.log_end, Direction::Backward, Display::Live, limit)?.len())
+/// How many of the last events of `timeline` came after `pos`.
+fn live_events(timeline: &TimelineSection, room: &UserRoom, context: &Context) -> Result<usize> {
+    let Some(since) = context.since.map(|since| since.position) else { return Ok(0) };
+    let Some(graph) = room.graph.as_ref().filter(|_| !timeline.rows.is_empty()) else {
+        let is_news = room.is_joined() || has_moved(&room.record, Some(since));
+        return Ok(if is_news { timeline.events.len() } else { 0 });
+    };
+    let start = graph.view().mark(since)?.map_or(LogIndex::MIN, |mark| mark.log_end);
+    let live = timeline.rows.iter().rev().take_while(|&&row| row >= start).count();
+    // The redactions that we make up come first, and are news.
+    Ok(if live == timeline.rows.len() { timeline.events.len() } else { live })
 }
 
-/// `None` if the room has not moved. One that is new to the client goes by the oldest event that was
-/// searched, if need be. A sender's clock can neither sink a room, nor put it above those that are still to come.
+/// `None` if the room has not moved. One that is new to the client is no older than the user's join, or
+/// than the oldest event of a search that was cut short. A sender's clock can neither sink a room, nor put it above those that are still to come.
 fn bump_stamp(
     JoinedUpdate { view, end, is_new, .. }: &JoinedUpdate,
     ask: &Ask,
@@ -402,10 +408,13 @@ fn bump_stamp(
         newest = view.log(range, Direction::Forward, display, 1)?.pop();
     }
     let Some(newest) = newest else { return Ok(None) };
+    let own = end.state.known().event(view, Slot::member(&ask.session.user_id))?;
+    let join = view.first_join_of_stay(own.filter(|_| *is_new))?;
     let now = MilliSecondsSinceUnixEpoch::now();
     let earlier = view.log(oldest..newest.log_index, direction, display, DATES_COMPARED)?;
     let dates = earlier.iter().map(|it| it.event.origin_server_ts()).filter(|&date| date <= now);
-    Ok(dates.chain([newest.event.origin_server_ts().min(now)]).max())
+    let own_dates = join.iter().chain([&newest.event]).map(|it| it.origin_server_ts().min(now));
+    Ok(dates.chain(own_dates).max())
 }
 
 fn naming(view: &View, state: RoomState, summary: Option<&Summary>) -> Result<Naming> {

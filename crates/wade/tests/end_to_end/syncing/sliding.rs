@@ -485,3 +485,24 @@ async fn a_room_is_neither_raised_by_reactions_nor_sunk_by_a_backdated_message()
     let entry = slider.until(&room, |it| it["bump_stamp"].is_u64()).await;
     assert!(entry["bump_stamp"].as_u64() >= date);
 }
+
+#[tokio::test]
+async fn a_room_that_was_just_joined_is_above_one_that_has_been_silent_since() {
+    let server = World::new().wade().await;
+    let (ada, bob) = (server.user("ada").await, server.user("bob").await);
+    for visibility in ["joined", "shared"] {
+        let (new, setting) =
+            (ada.create_public_room().await, json!({ "history_visibility": visibility }));
+        ada.set_state(&new, "m.room.history_visibility", setting).await;
+        for _ in 0..30 {
+            ada.say(&new, "Long ago").await;
+        }
+        let silent = bob.create_public_room().await;
+        bob.say(&silent, "The last word").await;
+        bob.join(&new, server.name()).await;
+
+        let rooms = &Slider::new(&bob, 9).now().await["rooms"];
+        let [new, silent] = [new, silent].map(|room| rooms[room]["bump_stamp"].as_u64().unwrap());
+        assert!(new >= silent, "{visibility}");
+    }
+}
