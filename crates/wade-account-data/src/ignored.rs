@@ -6,13 +6,18 @@ use std::{
     sync::Arc,
 };
 
-use ruma::{OwnedUserId, UserId, events::GlobalAccountDataEventType};
+use ruma::{OwnedUserId, UserId};
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::value::RawValue;
 use wade_graph::ServerAcl;
-use wade_store::{Result, Store, accounts::NOTICES_LOCALPART};
+use wade_store::{Batch, Result, Store, accounts::NOTICES_LOCALPART};
 
-use crate::{invites::blocks_invites, parse_or_default};
+use crate::{
+    invites::{self, blocks_invites, is_block},
+    parse_or_default,
+};
+
+const LIST: &str = "m.ignored_user_list";
 
 /// Cheap to clone.
 #[derive(Clone, Debug, Default)]
@@ -33,8 +38,7 @@ impl PartialEq for IgnoredUsers {
 impl IgnoredUsers {
     /// This blocks. Nobody can ignore themselves, or their server's notices.
     pub fn read(store: &Store, user: &UserId, servers: Arc<ServerAcl>) -> Result<Self> {
-        let event_type = GlobalAccountDataEventType::IgnoredUserList.to_string();
-        let list = store.account_data(user, None, &event_type)?;
+        let list = store.account_data(user, None, LIST)?;
         let users = listed(user, list.as_deref());
         Ok(Self {
             users,
@@ -47,6 +51,33 @@ impl IgnoredUsers {
     /// As it would be with `list` for the content of the user's `m.ignored_user_list`.
     pub fn with_list(&self, user: &UserId, list: Option<&RawValue>) -> Self {
         Self { users: listed(user, list), ..self.clone() }
+    }
+
+    /// Has `batch`, which gives the user's global `event_type` this `content`, make news of the invites
+    /// that were hidden until then. A sync may have passed over those. This blocks.
+    pub(crate) fn uncover_invites(
+        store: &Store,
+        user: &UserId,
+        (event_type, content): (&str, &RawValue),
+        batch: &mut Batch,
+    ) -> Result<()> {
+        let (read_at, before) = (store.position(), Self::read(store, user, Arc::default())?);
+        let after = match event_type {
+            invites::SETTING => Self { blocks_invites: is_block(Some(content)), ..before.clone() },
+            _ => before.with_list(user, Some(content)),
+        };
+        if before.blocks_invites && !after.blocks_invites || !before.users.is_subset(&after.users) {
+            let mut invites = store.inviters(user)?;
+            invites
+                .retain(|(_, by)| before.hides_invites_from(by) && !after.hides_invites_from(by));
+            batch.renew_invites(user, invites.iter().map(|(room, _)| &**room), read_at);
+        }
+        Ok(())
+    }
+
+    /// Whether it is read from the global account data of this type.
+    pub(crate) fn goes_by(event_type: &str) -> bool {
+        [LIST, invites::SETTING].contains(&event_type)
     }
 
     pub fn contains(&self, user: &UserId) -> bool {

@@ -3,18 +3,24 @@
 use http::StatusCode;
 use ruma::UserId;
 use serde::Deserialize;
+use serde_json::value::RawValue;
 use wade_http::MatrixError;
 use wade_store::Store;
 
 use crate::parse_or_default;
 
+pub(crate) const SETTING: &str = "m.invite_permission_config";
+
 pub(crate) fn blocks_invites(store: &Store, user: &UserId) -> wade_store::Result<bool> {
+    Ok(is_block(store.account_data(user, None, SETTING)?.as_deref()))
+}
+
+pub(crate) fn is_block(setting: Option<&RawValue>) -> bool {
     #[derive(Default, Deserialize)]
     struct Content {
         default_action: String,
     }
-    let stored = store.account_data(user, None, "m.invite_permission_config")?;
-    Ok(parse_or_default::<Content>(stored.as_deref()).default_action == "block")
+    parse_or_default::<Content>(setting).default_action == "block"
 }
 
 /// This blocks.

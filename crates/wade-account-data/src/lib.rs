@@ -121,6 +121,14 @@ impl AccountData {
 
         let mut batch = Batch::default();
         batch.set_account_data(&key.user, key.room.as_deref(), &key.event_type, &new);
+        if key.room.is_none() && IgnoredUsers::goes_by(&key.event_type) {
+            let Key { user, event_type, .. } = key.clone();
+            let add = move |store: &Store| {
+                IgnoredUsers::uncover_invites(store, &user, (&event_type, &new), &mut batch)
+                    .map(|()| batch)
+            };
+            batch = self.store.read(add).await?;
+        }
         Ok(self.store.commit(batch).await.map(drop)?)
     }
 

@@ -33,6 +33,7 @@ mod error;
 mod external_ids;
 mod held_invites;
 pub mod imports;
+mod invites;
 pub mod joins;
 mod keys;
 pub mod knocks;

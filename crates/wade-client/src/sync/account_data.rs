@@ -58,14 +58,6 @@ impl AccountDataUpdate {
             .any(|it| matches!(&*it.event_type, "m.push_rules" | "m.ignored_user_list"))
     }
 
-    /// Whether it changes a setting that may have kept invites from the client.
-    pub(super) fn may_reveal_invites(&self) -> bool {
-        let hides = |kind: &str| {
-            kind == "m.ignored_user_list" || kind.ends_with(".invite_permission_config")
-        };
-        !self.is_complete && self.global.iter().any(|it| hides(&it.event_type))
-    }
-
     pub(super) fn rooms(&self) -> impl Iterator<Item = &OwnedRoomId> {
         self.by_room.keys()
     }

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use ruma::{RoomId, UserId, api::client::filter::RoomEventFilter};
 use wade_account_data::IgnoredUsers;
 use wade_encryption::PartialRooms;
-use wade_graph::Membership;
 use wade_poll::{Snapshot, UserRoom};
 use wade_rooms::Result;
 use wade_store::{
@@ -126,9 +125,6 @@ impl<'a> Answer<'a> {
             let is_due = |room: &UserRoom| are_all_due || has_moved(&room.record, since);
             ids.extend(rooms.by_id.iter().filter(|(_, room)| is_due(room)).map(|(id, _)| id));
         }
-        if self.account_data.may_reveal_invites() {
-            ids.extend(rooms.by_id.iter().filter(|(_, room)| is_invite(room)).map(|(id, _)| id));
-        }
         let (only, not) = (ask.filter.room.rooms.as_deref(), &ask.filter.room.not_rooms);
         let allowed = ids.into_iter().filter(|id| allows_room(only, not, id));
         allowed.filter_map(|id| rooms.by_id.get(id)).collect()
@@ -161,10 +157,7 @@ impl<'a> Answer<'a> {
             let id = &*room.record.room_id;
             let (now, mut sent) = (self.snapshot.now, sent.in_room(id));
             let Some(ask) = self.ask.about(room, now)? else { return Ok(None) };
-            let mut ask = held_back::resume(ask, room)?;
-            if is_invite(room) && self.account_data.may_reveal_invites() {
-                ask.to_mut().full_state = true;
-            }
+            let ask = held_back::resume(ask, room)?;
             let is_behind = ask.is_lost() || ask.position() != self.ask.position();
             let extras = |is_new| {
                 let mut extras = self.extras(id, is_new || is_behind)?;
@@ -265,10 +258,6 @@ impl<'a> Answer<'a> {
         }
         Ok(sections)
     }
-}
-
-fn is_invite(room: &UserRoom) -> bool {
-    room.record.membership == Membership::Invite
 }
 
 fn filtered_in(

@@ -94,3 +94,29 @@ async fn an_invite_that_a_setting_hid_comes_once_that_is_undone() {
         assert!(next["rooms"]["invite"][&room].is_object(), "{kind}");
     }
 }
+
+#[tokio::test]
+async fn a_change_of_settings_gives_only_the_invites_that_it_uncovers() {
+    let server = World::new().wade().await;
+    let [ada, bob, eve] =
+        [server.user("ada").await, server.user("bob").await, server.user("eve").await];
+    let invite = json!({ "invite": [bob.id] });
+    let (adas, eves) = (ada.create_room(invite.clone()).await, eve.create_room(invite).await);
+    let mut since = bob.token_now().await;
+    let mut invites_after = async |event_type: &str, content| {
+        bob.put(&format!("/user/{}/account_data/{event_type}", bob.id), content).await.ok();
+        let answer = bob.sync(Some(&since)).await;
+        since = answer["next_batch"].as_str().unwrap().to_owned();
+        [&adas, &eves].map(|room| answer["rooms"]["invite"].get(room).is_some())
+    };
+    let (list, config) = ("m.ignored_user_list", "m.invite_permission_config");
+
+    assert_eq!(invites_after(config, json!({})).await, [false, false]);
+    assert_eq!(
+        invites_after(list, json!({ "ignored_users": { &eve.id: {} } })).await,
+        [false, false]
+    );
+    assert_eq!(invites_after(config, json!({ "default_action": "block" })).await, [false, false]);
+    assert_eq!(invites_after(config, json!({})).await, [true, false]);
+    assert_eq!(invites_after(list, json!({ "ignored_users": {} })).await, [false, true]);
+}
