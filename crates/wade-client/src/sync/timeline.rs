@@ -10,7 +10,7 @@ use super::{
     Style,
     room::{Start, Window},
 };
-use crate::reading::{Page, Scan, allows_event};
+use crate::reading::{Page, Scan};
 
 const DEFAULT_LIMIT: usize = 10;
 const MAX_LIMIT: usize = 10_000;
@@ -146,9 +146,9 @@ impl Timeline {
     /// be shown an event that would keep a slot which resolution gave to another. It is shown the
     /// rest, or no message would reach it while a contested fork arrives (journal/one-writer-and-sync.md).
     ///
-    /// Nor can it be shown an event whose successor its filter or history visibility hides. That is no
-    /// loser, so scrolling back begins after it. So does the timeline, unless the filter is the cause: a bot
-    /// that hides its own events never scrolls, and must not miss what others said before.
+    /// Nor can it be shown an event whose successor history visibility hides. That is no loser, so the
+    /// timeline begins after it. If the filter hides the successor, it is left out as a loser is: a bot that
+    /// hides its own events must not miss what others said before, and a scroll must not repeat that.
     fn leave_out_losers(&mut self, window: &Window) -> Result<()> {
         let (mut won_later, mut after_losers) = (HashSet::new(), None);
         for entry in std::mem::take(&mut self.entries).into_iter().rev() {
@@ -160,11 +160,12 @@ impl Timeline {
                     after_losers.get_or_insert(entry.log_index.next());
                     let won_at = winner.map(|it| window.viewer.view.live_entry(it.event));
                     let successor = won_at.transpose()?.flatten();
-                    if let Some(successor) = successor.filter(|it| it.log_index > entry.log_index) {
+                    let filter = &window.ask.filter.room.timeline;
+                    if let Some(successor) = successor.filter(|it| it.log_index > entry.log_index)
+                        && window.viewer.passes(filter, &successor.event)?
+                    {
                         self.start = self.start.max(entry.log_index.next());
-                        if allows_event(&window.ask.filter.room.timeline, &successor.event) {
-                            break;
-                        }
+                        break;
                     }
                     continue;
                 }

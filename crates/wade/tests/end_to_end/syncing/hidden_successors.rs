@@ -24,7 +24,6 @@ async fn a_state_event_whose_successor_is_filtered_out_leaves_no_hole() {
     let mut follower = Follower::eager(&bot, &room);
     follower.filter["timeline"]["not_senders"] = json!([bot.id]);
     follower.sync().await;
-    bob.say(&room, "Hello").await;
     cat.join(&room, server.name()).await;
     let join = &bot.state(&room).await[&("m.room.member".into(), cat.id.clone())];
     let spam = cat.say(&room, "Spam").await;
@@ -32,6 +31,24 @@ async fn a_state_event_whose_successor_is_filtered_out_leaves_no_hole() {
 
     assert_can_reach(&mut follower, &bot, &room, join).await;
     assert!(follower.shown.contains(&spam));
+}
+
+#[tokio::test]
+async fn a_scroll_after_a_filtered_sync_repeats_nothing_that_came_before_a_replaced_state_event() {
+    let server = World::new().wade().await;
+    let (bot, bob) = (server.user("bot").await, server.user("bob").await);
+    let (room, cat) = (bot.create_public_room().await, server.user("cat").await);
+    bob.join(&room, server.name()).await;
+    let mut follower = Follower::eager(&bot, &room);
+    follower.filter["timeline"]["not_senders"] = json!([bot.id]);
+    follower.sync().await;
+    let command = bob.say(&room, "Hello").await;
+    cat.join(&room, server.name()).await;
+    let spam = cat.say(&room, "Spam").await;
+    bot.act(&room, "kick", &cat).await.ok();
+
+    assert_can_reach(&mut follower, &bot, &room, &command).await;
+    assert!(follower.shown.contains(&command) && follower.shown.contains(&spam));
 }
 
 #[tokio::test]
