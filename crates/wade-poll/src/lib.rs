@@ -10,7 +10,7 @@ mod user_rooms;
 
 use std::{collections::BTreeMap, num::NonZero, sync::Arc, thread, time::Duration};
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use quick_cache::{Weighter, sync::Cache};
 use ruma::{DeviceId, OwnedRoomId, OwnedUserId, RoomId, UserId};
 use tokio::{
@@ -22,7 +22,7 @@ use wade_limits::RateLimits;
 use wade_rooms::Rooms;
 use wade_store::{
     Moment, Store,
-    change_index::{Cursor, Kinds, Subject},
+    change_index::{Cursor, Kind, Kinds, Subject},
 };
 
 pub use self::user_rooms::{Source, UserRoom, UserRooms};
@@ -35,6 +35,8 @@ use self::{
 const PAUSE_FOR_NEW_ROOM: Duration = Duration::from_millis(2);
 /// Long enough to hear from a peer that is up. A room that takes longer is shown as we have it.
 const MAX_WAIT_FOR_CATCH_UP: Duration = Duration::from_millis(1500);
+/// It is behind for that long only after a commit that failed and is on the disk all the same.
+const MAX_WAIT_FOR_STATUS: Duration = Duration::from_secs(2);
 /// Clients allow a sync that long.
 const MAX_WAIT_ON_AN_OLD_DISK: Duration = Duration::from_secs(30);
 /// Enough for 10,000 users in 20 rooms each. Others' rooms are read again at each sync.
@@ -194,6 +196,10 @@ impl Poll<'_> {
     ) -> Result<T> {
         let (store, (rooms, cursor)) = (&self.poller.store, self.poller.rooms_of(self.user).await?);
         let changed = since.map_or_else(|| Changed::all(&rooms), |at| self.changed(&rooms, at));
+        let with_events = changed.rooms.iter().filter(|(_, kinds)| kinds.has(Kind::Events));
+        let graphs = with_events.filter_map(|(id, _)| rooms.by_id.get(id)?.graph.as_ref());
+        let published = try_join_all(graphs.map(|room| room.published(cursor.position)));
+        timeout(MAX_WAIT_FOR_STATUS, published).await.ok().transpose()?;
         let snapshot = Snapshot { now: store.moment(cursor.position), cursor, rooms, changed };
         let read = move |store: &Store| {
             // Held by the thread, which runs on even if the client hangs up.

@@ -15,6 +15,7 @@ use std::{
 use ruma::{MilliSecondsSinceUnixEpoch, RoomId};
 use tokio::sync::watch;
 use wade_graph::{FullState, RoomVersion};
+use wade_store::StreamPosition;
 
 use self::policy::SendersTurns;
 pub(crate) use self::policy::SharedPolicyClient;
@@ -120,6 +121,17 @@ impl Room {
             // The writer ends only with the runtime.
             Err(_) => std::future::pending().await,
         }
+    }
+
+    /// Waits until the status accounts for the room's commits up to `position`. It is published a moment
+    /// after each, and a view from before then withholds what it cannot judge.
+    pub async fn published(&self, position: StreamPosition) -> Result<()> {
+        if self.writer.published_until(&self.cache.store) < position
+            && let Some(mark) = self.read(move |view| view.mark(position)).await?
+        {
+            self.until(|status| status.log_end >= mark.log_end).await;
+        }
+        Ok(())
     }
 
     /// A view for a thread that may block.
