@@ -11,6 +11,7 @@
 mod account_data;
 mod answer;
 mod ask;
+mod echoes;
 mod encryption;
 mod held_back;
 mod hidden_stay;

@@ -4,15 +4,18 @@ use std::collections::HashSet;
 
 use ruma::api::Direction;
 use wade_graph::{Event, EventIndex, Membership, Slot};
-use wade_rooms::{Display, LogEntry, LogIndex, Result};
+use wade_rooms::{Display, HistoryIndex, LogEntry, LogIndex, Result};
 
 use super::{
     Style,
+    echoes::{self, Echo},
     room::{Start, Window},
 };
 use crate::reading::{Page, Scan};
 
 const DEFAULT_LIMIT: usize = 10;
+/// For a room that the client follows. A gap has it drop what it shows, so a busy room should seldom have one.
+const DEFAULT_LIMIT_OF_NEWS: usize = 50;
 const MAX_LIMIT: usize = 10_000;
 /// How many of a user's invites and knocks are followed back to find their last leave or ban.
 /// If it is further back, it may lie anywhere before their token.
@@ -47,7 +50,19 @@ impl Timeline {
         let floor = shown_until.max(LogIndex::start_of(participation));
 
         let filter = &ask.filter.room.timeline;
-        let limit = filter.limit.map_or(DEFAULT_LIMIT, |n| n.try_into().unwrap_or(MAX_LIMIT));
+        let has_notice = window.lacks_late_events()?;
+        let is_open_ended = filter.limit.is_none() && start.followed().is_some();
+        let may_be_cut =
+            has_notice || end.log_end.0.saturating_sub(floor.0) > DEFAULT_LIMIT_OF_NEWS as u64;
+        let echo = match is_open_ended && may_be_cut && ask.after_loss.is_none() {
+            true => Echo::first_in(window, floor..end.log_end)?,
+            false => None,
+        };
+        let limit = match filter.limit {
+            Some(limit) => limit.try_into().unwrap_or(MAX_LIMIT),
+            None if is_open_ended => DEFAULT_LIMIT_OF_NEWS.max(echo.map_or(0, |it| it.rows)),
+            None => DEFAULT_LIMIT,
+        };
         let (direction, display, limit) =
             (Direction::Backward, Display::Live, limit.min(MAX_LIMIT));
         let Page { mut entries, rest } =
@@ -67,14 +82,20 @@ impl Timeline {
         let is_cut = matches!(window.start, Start::Returning { .. })
             && shown_until == LogIndex::MIN
             && entries.first().is_some_and(|first| first.event.type_name() != "m.room.create");
-        let has_notice = window.lacks_late_events()?;
         let mut timeline = Self { entries, limited: has_earlier || is_cut || has_notice, start };
         // A client that follows the room hears of other late messages with the next notice.
         let searched_from = if timeline.limited { start } else { floor };
+        let mut late = Vec::new();
         if (has_notice || ask.expands_timeline || window.start.followed().is_none())
             && let Some(place) = viewer.view.last_late_place(searched_from..end.log_end)?
         {
-            timeline.begin_at(place.max(start));
+            let mut place = place.max(start);
+            if let Some(own) = echo.map(|it| it.row.max(start)).filter(|&own| own < place)
+                && let Some(within) = echoes::late_messages(window, own)?
+            {
+                (place, late) = (own, within);
+            }
+            timeline.begin_at(place);
         }
         timeline.cut_after(timeline.last_farewell(window)?);
         timeline.cut_after(timeline.last_ended_outside(window)?);
@@ -85,7 +106,18 @@ impl Timeline {
         if ask.style == Style::StateBefore {
             timeline.leave_out_losers(window)?;
         }
+        timeline.insert(late);
         Ok(timeline)
+    }
+
+    /// Puts each of the `late` messages in its place, unless that is before the start.
+    fn insert(&mut self, mut late: Vec<(HistoryIndex, LogEntry)>) {
+        late.retain(|(at, _)| *at >= HistoryIndex::of(self.start));
+        if !late.is_empty() {
+            late.extend(self.entries.drain(..).map(|it| (HistoryIndex::of(it.log_index), it)));
+            late.sort_by_key(|(at, _)| *at);
+            self.entries.extend(late.into_iter().map(|(_, entry)| entry));
+        }
     }
 
     pub(super) fn has(&self, event: EventIndex) -> bool {

@@ -1,6 +1,6 @@
 //! Clients' transaction IDs, saved in the same commit as the events that they made.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use ruma::{DeviceId, OwnedDeviceId, OwnedTransactionId, OwnedUserId, UserId};
 use wade_graph::EventIndex;
@@ -38,6 +38,22 @@ impl Store {
             params![room, &**user, Key(device.as_str()), Key(scope), Key(id.as_str())],
         )?;
         Ok(key.map(index_of))
+    }
+
+    /// Those of `events` that one device has sent.
+    pub fn events_of_device(
+        &self,
+        room: RoomNumber,
+        (user, device): (&UserId, &DeviceId),
+        events: RangeInclusive<EventIndex>,
+    ) -> Result<Vec<EventIndex>> {
+        let (first, last) = (room.key(events.start().0), room.key(events.end().0));
+        let keys = self.values(
+            "SELECT key FROM client_transactions
+             WHERE key >= ?1 AND key <= ?2 AND user_id = ?3 AND device_id = ?4",
+            params![first, last, user, Key(device.as_str())],
+        )?;
+        Ok(keys.into_iter().map(index_of).collect())
     }
 
     pub fn transaction_of_event(
