@@ -71,6 +71,11 @@ pub fn rows_for<'q>(
     Ok(found)
 }
 
+/// Some of the `rows` in which `user` spoke, with their last in each thread among them.
+pub fn speech_of_user(view: &View, user: &UserId, rows: Range<LogIndex>) -> Result<Vec<LogIndex>> {
+    Ok(view.store().mentions(view.number(), &speech_of(user), rows)?)
+}
+
 /// Those of the `rows` whose block may have one of the `keywords`.
 fn blocks_with(
     view: &View,

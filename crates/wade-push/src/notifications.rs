@@ -1,6 +1,7 @@
 //! What has notified each user. All of it is worked out from the rooms' logs and the user's receipts
 //! and rules, and what is kept in memory only saves doing so again.
 
+mod backlog;
 mod room;
 mod stay;
 
@@ -31,9 +32,12 @@ use crate::{
 /// Enough for 10,000 users in ten rooms each. Others are worked out again when they return.
 const USERS_BYTES: u64 = 256 << 20;
 
-/// How many events that a user has not been through are evaluated in one room. Of older ones only
-/// the mentions and keywords are, so that a user who returns to a busy room need not wait for it all.
+/// How many events that a user has not been through are evaluated in one room, whatever they are. Older
+/// ones are its [`backlog`], so that a user who returns to a busy room need not wait for it all.
 const MAX_EVENTS_PER_ROOM: u64 = 10_000;
+/// How many rows of a new backlog are counted at once. The rest follows in smaller parts, between syncs.
+const BACKLOG_AT_ONCE: u64 = 100_000;
+const BACKLOG_IN_A_PART: u64 = 3000;
 /// Mentions that have been read are still listed for this many rows before those.
 const READ_MENTIONS_SPAN: u64 = 100_000;
 
@@ -225,6 +229,24 @@ impl Recipient<'_> {
         Ok(self.user.rooms[view.id()].last_counted >= Some(start))
     }
 
+    /// Whether expiry or an old backlog has changed the room's counts after `since`. It goes on counting.
+    pub fn is_recounted(
+        &mut self,
+        view: &View,
+        since: Cursor,
+        now: StreamPosition,
+    ) -> Result<bool> {
+        let Some(room) = self.user.rooms.get(view.id()) else { return Ok(false) };
+        let horizon = view.status().horizon.shown_from;
+        if (room.is_counting() || room.unread.oldest().is_some_and(|row| row < horizon))
+            && let Some(mark) = view.mark(now)?
+        {
+            self.advance(&[(view, mark)])?;
+        }
+        let told_until = view.store().changes().serial_of(since).unwrap_or(0);
+        Ok(self.user.rooms[view.id()].recounted_at > Some(told_until))
+    }
+
     /// What is unread from `start` up to `mark`, oldest first: the newest `limit` notifications,
     /// and the newest `limit` highlights. Only a row that `is_news` counts, and only if it would
     /// have notified under the `earlier` preferences of its time too.
@@ -326,8 +348,17 @@ impl Recipient<'_> {
                 let mut room = RoomProgress::resume(known, view, preferences, mark)?;
                 let start = room.evaluated_until.max(read(view).everywhere);
                 let passed_over = start..first_evaluated(start, mark.log_end);
+                let budget =
+                    if passed_over.is_empty() { BACKLOG_IN_A_PART } else { BACKLOG_AT_ONCE };
                 room.evaluate(self.timelines, preferences, view, passed_over, mark)?;
-                room.unread.trim(read(view));
+                let is_recounted =
+                    room.settle(self.timelines, preferences, (view, mark), read(view), budget)?;
+                // The user's syncs wake to tell of this, and to go on counting.
+                if is_recounted || room.is_counting() {
+                    let user = [(*preferences.user_id).into()];
+                    let serial = store.changes().touch_in_memory(user, Kind::Counts);
+                    room.recounted_at = is_recounted.then_some(serial).or(room.recounted_at);
+                }
                 Ok::<_, wade_rooms::Error>((view.id().to_owned(), room))
             })?;
         self.user.weight += evaluated.iter().map(|(_, room)| room.weight()).sum::<usize>();

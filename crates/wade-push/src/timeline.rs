@@ -129,15 +129,13 @@ fn parse(
     let restricted = (!view.is_shared(entry)?).then(|| entry.clone());
     let entry_bytes = restricted.as_ref().map_or(0, |it| it.event.size());
     let is_redacted = view.shown(event.clone())?.redacted_because.is_some();
-    // Erased content names no thread. The index still has a reply's, but not a reaction's.
-    let thread = match thread_of(view, &parsed.content, MAX_RELATION_HOPS)? {
-        None if is_redacted && is_speech => {
-            view.store().root_of_reply(view.number(), *log_index)?.map(|root| root.event_id())
-        }
-        thread => thread,
+    // A redacted event notifies nobody, so its thread matters only if it marks that as read.
+    let parent = match is_redacted && !is_speech {
+        true => None,
+        false => parent_of(view, event, &parsed.content)?,
     };
-    let is_adrift = event.type_name() == "m.reaction"
-        && parsed.content["m.relates_to"]["event_id"].as_str().is_none();
+    let is_adrift = event.type_name() == "m.reaction" && parent.is_none();
+    let thread = thread_of(view, parent)?;
     Ok(Some(Arc::new(TimelineEvent {
         log_index: *log_index,
         time: event.origin_server_ts(),
@@ -168,17 +166,37 @@ fn member_count(view: &View, entry: &LogEntry, mark: Mark) -> Result<Option<UInt
     Ok(Some(state.member_counts(view)?.joined.into()))
 }
 
-fn thread_of(view: &View, content: &Content, hops: usize) -> Result<Option<OwnedEventId>> {
+/// The event that `event` relates to, and whether it is a reply in the thread of that. Once its content is
+/// erased only the index says so.
+fn parent_of(
+    view: &View,
+    event: &Event,
+    content: &Content,
+) -> Result<Option<(OwnedEventId, bool)>> {
+    if event.content().get() == "{}" {
+        let meta = view.meta(event.index)?;
+        let Some(row) = meta.shown_early.or(meta.log_index) else { return Ok(None) };
+        let parent = view.store().parent_at(view.number(), row)?;
+        return Ok(parent.map(|(parent, is_reply)| (parent.event_id(), is_reply)));
+    }
     let relation = &content["m.relates_to"];
     let parent = relation["event_id"].as_str().filter(|id| id.len() <= ID_MAX_BYTES);
-    let Some(Ok(parent)) = parent.map(<&EventId>::try_from) else { return Ok(None) };
-    if relation["rel_type"].as_str() == Some("m.thread") {
-        return Ok(Some(parent.to_owned()));
+    let parent = parent.and_then(|id| EventId::parse(id).ok());
+    Ok(parent.map(|parent| (parent, relation["rel_type"].as_str() == Some("m.thread"))))
+}
+
+/// The thread of an event that has this `parent`.
+fn thread_of(
+    view: &View,
+    mut parent: Option<(OwnedEventId, bool)>,
+) -> Result<Option<OwnedEventId>> {
+    for _ in 0..MAX_RELATION_HOPS {
+        let Some((id, false)) = &parent else { break };
+        let Some(event) = view.find(id)? else { break };
+        let Some(parsed) = ParsedEvent::new(event.json()) else { break };
+        parent = parent_of(view, &event, &parsed.content)?;
     }
-    match view.find(parent)?.and_then(|parent| ParsedEvent::new(parent.json())) {
-        Some(parent) if hops > 0 => thread_of(view, &parent.content, hops - 1),
-        _ => Ok(None),
-    }
+    Ok(parent.filter(|(_, is_reply)| *is_reply).map(|(root, _)| root))
 }
 
 fn redacted_by(view: &View, redaction: &Event) -> Result<Option<LogIndex>> {

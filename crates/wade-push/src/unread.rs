@@ -67,6 +67,17 @@ impl ReadUpTo {
         Ok(Self { everywhere: extend(self.everywhere)?, threads: threads.collect::<Result<_>>()? })
     }
 
+    /// The user has spoken in `thread` at `row`.
+    pub(crate) fn add_speech(&mut self, thread: &Thread, row: LogIndex) {
+        let known = self.threads.entry(thread.clone()).or_default();
+        *known = row.max(*known);
+    }
+
+    /// Roughly the bytes of memory that it holds.
+    pub(crate) fn weight(&self) -> usize {
+        128 * self.threads.len()
+    }
+
     pub(crate) fn in_thread(&self, thread: &Thread) -> LogIndex {
         self.threads.get(thread).map_or(self.everywhere, |&own| own.max(self.everywhere))
     }
@@ -115,6 +126,17 @@ impl Unread {
             sets.plain.optimize();
             !(sets.plain.is_empty() && sets.highlights.is_empty())
         });
+    }
+
+    /// Drops what lies before `row`, and says whether there was any.
+    pub(crate) fn expire(&mut self, row: LogIndex) -> bool {
+        let had_any = self.oldest().is_some_and(|oldest| oldest < row);
+        self.0.values_mut().for_each(|sets| sets.remove_before(row));
+        had_any
+    }
+
+    pub(crate) fn len(&self) -> u64 {
+        self.0.values().map(|sets| sets.plain.len() + sets.highlights.len()).sum()
     }
 
     pub(crate) fn oldest(&self) -> Option<LogIndex> {

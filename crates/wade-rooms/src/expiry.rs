@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use ruma::{MilliSecondsSinceUnixEpoch, api::Direction::Forward};
 use wade_graph::EventIndex;
-use wade_store::StreamPosition;
+use wade_store::{StreamPosition, change_index::Kind};
 
 use crate::{
     Display, Error, Horizon, LogIndex, OutboxIndex, Result, Room, View, unused_nodes::UnusedNodes,
@@ -51,7 +51,9 @@ impl Room {
         row: LogIndex,
         received_before: MilliSecondsSinceUnixEpoch,
     ) -> Result<()> {
-        self.writer().call(move |engine| engine.expire_before(row, received_before)).await
+        self.writer().call(move |engine| engine.expire_before(row, received_before)).await?;
+        self.cache().store.changes().touch_in_memory([self.id().into()], Kind::Counts);
+        Ok(())
     }
 
     /// Takes what has expired off the disk, except what the outbox has from `undelivered` on, and

@@ -67,6 +67,8 @@ pub enum Kind {
     Typing,
     /// The presence of a user, or of some member of a room. This is only in memory.
     Presence,
+    /// A user's unread counts, or those in a room, with no new event or receipt. This is only in memory.
+    Counts,
 }
 
 impl Kind {
@@ -80,7 +82,7 @@ impl Kind {
         Self::OneTimeKeys,
         Self::Pushers,
     ];
-    const IN_MEMORY: &[Self] = &[Self::Typing, Self::Presence];
+    const IN_MEMORY: &[Self] = &[Self::Typing, Self::Presence, Self::Counts];
     const COUNT: usize = Self::DURABLE.len() + Self::IN_MEMORY.len();
 }
 

@@ -19,6 +19,7 @@ use super::{
     held_back,
     presence::PresenceUpdate,
     receipts::{self, ReceiptsUpdate},
+    recounts,
     response::{BasicEvent, Events, Extras, Preview, Response, Sections},
     sent_members::SentMembers,
     typing,
@@ -110,13 +111,16 @@ type Updates<'a> = Vec<(&'a RoomId, RoomUpdate)>;
 
 impl<'a> Answer<'a> {
     /// The rooms about which there may be something to say.
-    fn rooms_to_visit(&self) -> Vec<&'a UserRoom> {
+    fn rooms_to_visit(&self, recounted: &BTreeSet<&RoomId>) -> Vec<&'a UserRoom> {
         let Self { ask, snapshot: Snapshot { rooms, changed, .. }, .. } = *self;
         let mut ids = BTreeSet::from_iter(changed.rooms.keys());
         ids.extend(self.account_data.rooms().chain(self.receipts.rooms()));
         if self.account_data.changes_counts() {
             ids.extend(rooms.by_id.iter().filter(|(_, room)| room.is_joined()).map(|(id, _)| id));
         }
+        ids.extend(
+            recounted.iter().filter_map(|&id| rooms.by_id.get(id)).map(|it| &it.record.room_id),
+        );
         let owed_after = ask.unsent.memberships_after;
         let are_all_due =
             ask.full_state || ask.has_turned_lazy() || ask.held_back_by_synapse_after().is_some();
@@ -151,8 +155,11 @@ impl<'a> Answer<'a> {
     }
 
     fn updates(&self, sent: &mut SentMembers) -> Result<Updates<'a>> {
-        let rooms = self.rooms_to_visit();
-        let recounted = self.recounted(&rooms)?;
+        let (notifications, Ask { session, since, .. }) = (&self.sources.notifications, self.ask);
+        let mut recounted =
+            recounts::rooms(notifications, self.snapshot, &session.user_id, *since)?;
+        let rooms = self.rooms_to_visit(&recounted);
+        recounted.extend(self.recounted(&rooms)?);
         let visit = |room: &'a UserRoom| -> Result<_> {
             let id = &*room.record.room_id;
             let (now, mut sent) = (self.snapshot.now, sent.in_room(id));

@@ -20,6 +20,7 @@ mod lost;
 mod outside;
 mod presence;
 mod receipts;
+mod recounts;
 mod redactions;
 mod required_state;
 mod response;

@@ -3,16 +3,21 @@
 use std::ops::Range;
 
 use ruma::{UserId, events::TimelineEventType};
+use serde_json::{json, value::to_raw_value};
 use wade_graph::{EventIndex, RoomState, Slot};
 use wade_index::mentions;
 use wade_rooms::{Display, LogIndex, Mark, Result, View};
 use wade_store::StreamPosition;
 
-use super::{Notification, Preferences, stay::Stay};
+use super::{
+    Notification, Preferences,
+    backlog::{self, Backlog},
+    stay::Stay,
+};
 use crate::{
-    evaluation::{RoomContext, RoomRules, Rule},
+    evaluation::{ParsedEvent, RoomContext, RoomRules, Rule},
     timeline::{Rows, TimelineEvent, Timelines},
-    unread::Unread,
+    unread::{ReadUpTo, Unread},
 };
 
 pub(super) struct RoomProgress {
@@ -23,6 +28,9 @@ pub(super) struct RoomProgress {
     pub last_late: LogIndex,
     /// The newest message that has changed what is unread.
     pub last_counted: Option<LogIndex>,
+    /// How far the changes in memory had come when expiry or the backlog last changed what is unread.
+    pub recounted_at: Option<u64>,
+    backlog: Backlog,
     /// Where the log stood when the present preferences were set.
     preferences_from: LogIndex,
     /// The end of the rows that were passed over, if their mentions had not all been filed by then.
@@ -76,6 +84,8 @@ impl RoomProgress {
             stay,
             last_late: LogIndex::MIN,
             last_counted: None,
+            recounted_at: None,
+            backlog: Backlog::default(),
             preferences_from: row_at(view, preferences.set_at)?,
             unfiled_until: None,
             revision,
@@ -126,6 +136,9 @@ impl RoomProgress {
         if !passed_over.is_empty() && mentions::filed_until(view, start)? < start {
             self.unfiled_until = Some(start);
         }
+        if !passed_over.is_empty() && self.is_notified_of_talk(preferences, view, mark)? {
+            self.backlog.add(passed_over.clone());
+        }
         if start < mark.log_end {
             let rows = self.rows(preferences, view, passed_over)?;
             let earlier = self.earlier(preferences, view, &rows, mark)?;
@@ -134,6 +147,9 @@ impl RoomProgress {
                 event.redacts.into_iter().for_each(|target| self.unread.remove(target));
                 // Whoever speaks has read what came before ("Receiving notifications").
                 if event.parsed.sender == preferences.user_id && event.is_speech {
+                    if !self.backlog.is_empty() {
+                        self.backlog.spoken.add_speech(&event.thread, event.log_index);
+                    }
                     if self.unread.read_thread(&event.thread, event.log_index) {
                         self.last_counted = Some(event.log_index);
                     }
@@ -148,6 +164,88 @@ impl RoomProgress {
             })?;
         }
         self.evaluated_until = self.evaluated_until.max(mark.log_end);
+        Ok(())
+    }
+
+    /// Whether an ordinary message would notify the user. If not, their backlog has only what the index gives.
+    fn is_notified_of_talk(
+        &self,
+        preferences: &Preferences,
+        view: &View,
+        mark: Mark,
+    ) -> Result<bool> {
+        let members = mark.state.full().map(|state| state.member_counts(view)).transpose()?;
+        let context = RoomContext { id: view.id(), view: None, display_name: None };
+        let rules = preferences.rules.in_room(view.id());
+        for kind in ["m.room.message", "m.room.encrypted"] {
+            let content = json!({ "msgtype": "m.text", "body": "" });
+            let talk =
+                json!({ "type": kind, "sender": "@someone:example.org", "content": content });
+            let talk = to_raw_value(&talk).ok().and_then(|json| ParsedEvent::new(&json));
+            let mut talk = talk.expect("it is an event");
+            talk.member_count = members.as_ref().map(|counts| counts.joined.into());
+            if rules.notifying(&talk, &context)?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether older notifications are yet to be counted.
+    pub(super) fn is_counting(&self) -> bool {
+        !self.backlog.is_empty() && self.unread.len() < backlog::ENOUGH
+    }
+
+    /// Drops what has been `read` or has expired, and counts about `budget` rows of the backlog. Says
+    /// whether expiry or the backlog has changed what is unread.
+    pub(super) fn settle(
+        &mut self,
+        timelines: &Timelines,
+        preferences: &Preferences,
+        (view, mark): (&View, Mark),
+        read: &ReadUpTo,
+        mut budget: u64,
+    ) -> Result<bool> {
+        let horizon = view.status().horizon.shown_from;
+        self.unread.trim(read);
+        let has_expired = self.unread.expire(horizon);
+        let before = self.unread.len();
+        self.backlog.drop_before(horizon.max(read.everywhere));
+        while budget > 0 && self.is_counting() {
+            let step = self.backlog.step(view, &preferences.user_id, read)?;
+            budget = budget.saturating_sub(step.cost);
+            let rows = Rows { earlier: step.rows, start: mark.log_end };
+            self.count_old(timelines, preferences, (view, mark), rows)?;
+            self.unread.trim(read);
+        }
+        Ok(has_expired || self.unread.len() != before)
+    }
+
+    /// Evaluates `rows` after those that follow them. They are read afresh, so their redactions show.
+    fn count_old(
+        &mut self,
+        timelines: &Timelines,
+        preferences: &Preferences,
+        (view, mark): (&View, Mark),
+        mut rows: Rows,
+    ) -> Result<()> {
+        rows.earlier.sort_unstable_by_key(|it| it.start);
+        let earlier = self.earlier(preferences, view, &rows, mark)?;
+        let (evaluator, mut found) =
+            (Evaluator::new(preferences, &earlier, view, &self.stay), Vec::new());
+        timelines.visit(view, rows, mark, |event| {
+            if event.parsed.sender == preferences.user_id && event.is_speech {
+                self.backlog.spoken.add_speech(&event.thread, event.log_index);
+            } else if let Some(highlights) = evaluator.counting(event)? {
+                found.push((event.thread.clone(), event.log_index, highlights));
+            }
+            Ok(())
+        })?;
+        for (thread, row, highlights) in found {
+            if row >= self.backlog.spoken.in_thread(&thread) {
+                self.unread.add(&thread, row, highlights);
+            }
+        }
         Ok(())
     }
 
@@ -237,7 +335,10 @@ impl RoomProgress {
     }
 
     pub(super) fn weight(&self) -> usize {
-        2 * size_of::<Self>() + self.unread.weight() + self.stay.weight()
+        2 * size_of::<Self>()
+            + self.unread.weight()
+            + self.stay.weight()
+            + self.backlog.spoken.weight()
     }
 }
 

@@ -34,11 +34,23 @@ impl Store {
         rows.map(|row| Row::read(row).map(|(parent,)| parent)).collect()
     }
 
-    /// The thread in which the event at `row` was a reply when it was indexed.
-    pub fn root_of_reply(&self, room: RoomNumber, row: LogIndex) -> Result<Option<EventHash>> {
-        let sql = "SELECT parent FROM relations
-                   WHERE room = ?1 AND log_index = ?2 AND rel_type = 'm.thread'";
-        self.value(sql, params![room, row])
+    /// The parent that the event at `row` had when it was indexed, and whether it was a reply in its thread.
+    pub fn parent_at(&self, room: RoomNumber, row: LogIndex) -> Result<Option<(EventHash, bool)>> {
+        let sql = "SELECT parent, CASE WHEN rel_type = 'm.thread' THEN 1 ELSE 0 END FROM relations
+                   WHERE room = ?1 AND log_index = ?2";
+        let found: Option<(_, u32)> = self.rows(sql, params![room, row])?.pop();
+        Ok(found.map(|(parent, is_reply)| (parent, is_reply == 1)))
+    }
+
+    /// The replies in any thread among `rows`, each with its root.
+    pub fn replies_among(
+        &self,
+        room: RoomNumber,
+        rows: Range<LogIndex>,
+    ) -> Result<Vec<(LogIndex, EventHash)>> {
+        let sql = "SELECT log_index, parent FROM relations
+                   WHERE room = ?1 AND log_index >= ?2 AND log_index < ?3 AND rel_type = 'm.thread'";
+        self.rows(sql, params![room, rows.start, rows.end])
     }
 
     /// The replies to `root` in `range`, the last row first.

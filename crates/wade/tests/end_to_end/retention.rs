@@ -18,7 +18,7 @@ fn stores(server: &Server, text: &str) -> bool {
     stored.contains(text) || stored.contains(&hex.collect::<String>())
 }
 
-async fn forgets(server: &Server, text: &str) {
+pub(crate) async fn forgets(server: &Server, text: &str) {
     eventually(&format!("{text} is gone"), async || (!stores(server, text)).then_some(())).await;
 }
 

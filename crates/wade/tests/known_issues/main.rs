@@ -402,6 +402,7 @@ fixed! { encryption:
 }
 
 fixed! { clients:
+    an_expired_mention_is_not_counted,
     num_live_counts_the_new_events_of_a_timeline,
     the_gap_of_a_room_that_was_held_back_has_its_messages,
     a_suspended_user_can_redact_by_send,
@@ -437,8 +438,6 @@ fixed! { clients:
 known_issues! { client_views:
     sliding_sync_repeats_no_event_after_a_restart
         => "one connection was given a message 2 times",
-    an_expired_mention_is_not_counted
-        => "an expired mention counts (1, 1), and after a restart (0, 0)",
 }
 
 known_issues! { catching_up:

@@ -29,7 +29,7 @@ use crate::{
     sync::{
         account_data::AccountDataUpdate,
         ask::Ask,
-        outside,
+        outside, recounts,
         response::{
             Events, Extras, RawFields, RoomEntry, StateEvents, TimelineEvent, TimelineSection,
             Withdrawn,
@@ -194,7 +194,7 @@ pub(super) fn results(
     })
 }
 
-/// The rooms whose counts the user's own receipts or settings may have changed.
+/// The rooms whose counts the user's own receipts or settings may have changed, or that were [`recounts`].
 fn recounted(context: &Context) -> Result<BTreeSet<OwnedRoomId>> {
     let since = context.since.filter(|_| context.snapshot.changed.user.has(Kind::Receipts));
     let user = &context.request.session.user_id;
@@ -208,7 +208,9 @@ fn recounted(context: &Context) -> Result<BTreeSet<OwnedRoomId>> {
     }
     let receipts =
         since.map(|since| context.store.receipts_of(user, since.position)).transpose()?;
-    Ok(receipts.into_iter().flatten().map(|receipt| receipt.room_id).collect())
+    let others = recounts::rooms(&context.sources.notifications, snapshot, user, context.since)?;
+    let read = receipts.into_iter().flatten().map(|receipt| receipt.room_id);
+    Ok(read.chain(others.into_iter().map(ToOwned::to_owned)).collect())
 }
 
 /// Notes which rooms are up to date, and where the others stopped being so.

@@ -1,5 +1,5 @@
 use futures_util::{StreamExt, stream};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{Scene, counts, unread};
 use crate::harness::{User, World, escape, eventually, texts};
@@ -208,13 +208,74 @@ async fn a_message_is_searched_for_the_name_that_its_reader_had_then() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an old unread message is not counted")]
 async fn a_plain_message_stays_unread_behind_ten_thousand_later_events() {
     let scene @ Scene { room, ada, bob, .. } = &Scene::new().await;
     ada.say(room, "The gate is stuck").await;
     ten_thousand_notices(scene).await;
 
-    assert!(unread(bob, room).await == [1, 0], "known issue: an old unread message is not counted");
+    assert_eq!(unread(bob, room).await, [1, 0]);
+}
+
+#[tokio::test]
+async fn an_old_backlog_counts_only_the_threads_that_are_neither_read_nor_answered() {
+    let scene @ Scene { room, ada, bob, .. } = &Scene::new().await;
+    let mut replies = Vec::new();
+    for _ in 0..4 {
+        let root = ada.say(room, "A topic").await;
+        let thread = json!({ "rel_type": "m.thread", "event_id": root });
+        replies.push((root, scene.send(json!({ "body": "More", "m.relates_to": thread })).await));
+    }
+    bob.reads(room, "m.read", &replies[0].1, json!({ "thread_id": replies[0].0 })).await.ok();
+    let like = json!({ "rel_type": "m.annotation", "event_id": replies[1].1, "key": "👍" });
+    bob.send(room, "m.reaction", json!({ "m.relates_to": like })).await;
+    ada.put(&format!("/rooms/{room}/redact/{}/1", replies[2].1), json!({})).await.ok();
+    ten_thousand_notices(scene).await;
+    bob.say(room, "Back again").await;
+
+    let is_right = async || (unread(bob, room).await == [1, 0]).then_some(());
+    eventually("only the last reply counts", is_right).await;
+}
+
+#[tokio::test]
+async fn a_running_client_is_told_when_an_unread_mention_expires() {
+    let mut scene = Scene::new().await;
+    scene.mention().await;
+    scene.server.stop().await;
+    scene.server.set("retention.messages_for", "4s").start().await;
+    let Scene { room, bob, .. } = &scene;
+    let since = bob.token_now().await;
+    scene.mention().await;
+
+    let is_clear =
+        |it: &Value| it["rooms"]["join"][room]["unread_notifications"]["highlight_count"] == 0;
+    bob.following(since).until(is_clear).await;
+}
+
+#[tokio::test]
+async fn an_edit_in_a_thread_marks_only_that_as_read_though_it_or_its_parent_is_erased() {
+    let mut scene = Scene::new().await;
+    scene.server.stop().await;
+    scene.server.set("retention.redacted_for", "1s").start().await;
+    let Scene { server, room, bob, .. } = &scene;
+    let relating = async |body: &str, rel_type: &str, parent: &str| {
+        let relation = json!({ "rel_type": rel_type, "event_id": parent });
+        bob.send(room, "m.room.message", json!({ "body": body, "m.relates_to": relation })).await
+    };
+    let root = bob.say(room, "A topic").await;
+    let (kept, gone) =
+        (relating("Kept", "m.thread", &root).await, relating("zq-gone", "m.thread", &root).await);
+    scene.mention().await;
+    let edit = relating("zq-gone", "m.replace", &kept).await;
+    relating("Mended", "m.replace", &gone).await;
+    bob.event(room, &escape(&edit)).await.ok();
+    for event in [&edit, &gone] {
+        bob.put(&format!("/rooms/{room}/redact/{event}/1"), json!({})).await.ok();
+    }
+    crate::retention::forgets(server, "zq-gone").await;
+
+    scene.server.crash_and_restart().await;
+
+    assert_eq!(unread(&scene.bob, &scene.room).await, [1, 1]);
 }
 
 #[tokio::test]
