@@ -22,6 +22,8 @@ struct Scene {
     ada: User,
     late: [Verified; 2],
     aside: Verified,
+    /// A token from just before Ada's "Go".
+    before: String,
 }
 
 impl Scene {
@@ -36,6 +38,7 @@ impl Scene {
         bot.post(&format!("/rooms/{room}/join"), json!({})).await.ok();
         let sam = Pen::of(&sams_server, &hub, &ada, &room).await;
         let grace = Pen::of(&other, &hub, &ada, &room).await;
+        let before = ada.token_now().await;
         let start = ada.say(&room, "Go").await;
         let [one, two] = ["One", "Two"].map(|text| sam.message(text, &start));
         let sam = sam.dated(MilliSecondsSinceUnixEpoch::now());
@@ -57,6 +60,7 @@ impl Scene {
             ada,
             late: [one, two],
             aside,
+            before,
         }
     }
 
@@ -263,4 +267,17 @@ async fn a_receipt_covers_the_late_messages_that_belong_before_it_though_they_co
     assert_eq!(unread().await, 0);
     bob.say(room, "Six").await;
     assert_eq!(unread().await, 1);
+}
+
+#[tokio::test]
+async fn a_late_message_does_not_put_the_devices_own_event_into_a_gap() {
+    let scene = Scene::new().await;
+    let Scene { room, ada, before, .. } = &scene;
+    scene.deliver(0).await;
+
+    let answer = ada.get(&format!("/sync?since={before}")).await.ok();
+
+    let timeline = &answer["rooms"]["join"][room]["timeline"];
+    assert_eq!(texts(&timeline["events"], "/content/body"), ["Go", "One", "Three", "Four"]);
+    assert_eq!(scene.between("b", timeline["prev_batch"].as_str().unwrap(), before).await, [""; 0]);
 }

@@ -316,3 +316,26 @@ async fn a_room_whose_name_is_redacted_has_heroes() {
         assert_eq!(summary["m.heroes"], json!([bob.id]), "{since:?}");
     }
 }
+
+#[tokio::test]
+async fn a_timeline_without_a_limit_reaches_back_to_the_devices_own_event() {
+    let server = World::new().wade().await;
+    let (ada, bob) = (server.user("ada").await, server.user("bob").await);
+    let (room, phone) = (ada.create_public_room().await, bob.on_another_device().await);
+    bob.join(&room, server.name()).await;
+    let since = bob.token_now().await;
+    for n in 0..130 {
+        [&ada, &bob][usize::from(n == 10)].say(&room, &n.to_string()).await;
+    }
+
+    for (device, query, first) in
+        [(&bob, "{}", 10), (&phone, "{}", 80), (&bob, r#"{"room":{"timeline":{"limit":5}}}"#, 125)]
+    {
+        let filter = crate::harness::escape(query);
+        let answer = device.get(&format!("/sync?since={since}&filter={filter}")).await.ok();
+        let timeline = &answer["rooms"]["join"][&room]["timeline"];
+        let expected = Vec::from_iter((first..130).map(|n| n.to_string()));
+        assert_eq!(crate::harness::texts(&timeline["events"], "/content/body"), expected);
+        assert_eq!(timeline["limited"], true);
+    }
+}
