@@ -1,10 +1,9 @@
 //! Where in a log each of our users may be mentioned, so that one who was away need not read it all.
 //!
-//! A row is filed under each of our members whom its `m.mentions` lists, or under `@room`. A message
-//! without that field is filed under each of its words that stands for a member's name. Whether a
-//! row really notifies is left to the user's push rules. Whoever speaks has read what came before,
-//! so our members' own messages are filed too. Keywords change, and are sought in the filters of
-//! the blocks' words instead.
+//! A row is filed under each of our members whom its `m.mentions` lists, or under `@room`. Whether it
+//! really notifies is left to the user's push rules. Whoever speaks has read what came before, so our
+//! members' own messages are filed too. Keywords change, and are sought in the filters of the blocks'
+//! words instead.
 
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
@@ -23,7 +22,7 @@ use wade_store::{Batch, rooms::LogRow};
 use crate::{
     block::Block,
     relations::Relation,
-    words::{self, Query, WordFilter},
+    words::{Query, WordFilter},
 };
 
 const EVERYBODY: &str = "@room";
@@ -39,7 +38,6 @@ pub fn filed_until(view: &View, row: LogIndex) -> Result<LogIndex> {
 pub fn rows_for<'q>(
     view: &View,
     user: &UserId,
-    display_names: impl Iterator<Item = &'q str>,
     keywords: impl Iterator<Item = &'q Query>,
     rows: Range<LogIndex>,
 ) -> Result<Vec<Range<LogIndex>>> {
@@ -53,9 +51,8 @@ pub fn rows_for<'q>(
         filed.map(|filed| filed.into_iter().map(|row| row..row.next()))
     };
     let mut found = blocks_with(view, &keywords, &rows)?;
-    let names = display_names.map(Some).chain([None]).flat_map(|name| names_of(user, name));
-    for name in BTreeSet::from_iter(names.chain([EVERYBODY.to_owned()])) {
-        found.extend(filed(&name, rows.clone())?);
+    for name in [user.as_str(), EVERYBODY] {
+        found.extend(filed(name, rows.clone())?);
     }
     if let Some(first) = found.iter().map(|it| it.start).min() {
         found.extend(filed(&speech_of(user), first..rows.end)?);
@@ -100,7 +97,7 @@ fn blocks_with(
     Ok(found)
 }
 
-/// The names of our members of one room. They are read from its state once, and then follow its log.
+/// The IDs of our members of one room. They are read from its state once, and then follow its log.
 #[derive(Clone, Default)]
 pub(crate) struct Names(Arc<Mutex<Option<HashSet<String>>>>);
 
@@ -124,7 +121,7 @@ impl Names {
         let speech = speech_among(view, rows.iter().map(|(_, event)| &**event))?;
         for (LogRow { log_index, .. }, event) in rows {
             if event.sender().server_name() == view.status().us {
-                names.extend(names_in(event));
+                names.extend(joiner(event));
                 if speech.contains(&event.index) {
                     // The last in each thread says all, and the parent decides the thread.
                     let parent = Relation::of(event).map(|it| it.parent);
@@ -194,28 +191,9 @@ fn speech_of(user: &UserId) -> String {
     format!("by {user}")
 }
 
-/// A text that has a name has its longest word, which is also the least likely to be a common one.
-/// A name without any goes by its first symbol.
-fn names_of(user: &UserId, display_name: Option<&str>) -> impl Iterator<Item = String> + use<> {
-    let longest_word = |name: &str| {
-        let name = name.to_lowercase();
-        words::split(&name).max_by_key(|it| it.len()).or(symbols(&name).next()).map(str::to_owned)
-    };
-    [Some(user.to_string()), longest_word(user.localpart()), display_name.and_then(longest_word)]
-        .into_iter()
-        .flatten()
-}
-
-fn symbols(text: &str) -> impl Iterator<Item = &str> {
-    text.matches(|c: char| !c.is_alphanumeric() && !c.is_whitespace())
-}
-
-/// The names that a join gives its sender.
-fn names_in(event: &Event) -> impl Iterator<Item = String> + use<> {
-    let content =
-        (event.membership() == Some(Membership::Join)).then(|| event.content_as::<Value>());
-    let names = content.flatten().map(|it| names_of(event.sender(), it["displayname"].as_str()));
-    names.into_iter().flatten()
+/// The user who joins by `event`.
+fn joiner(event: &Event) -> Option<String> {
+    (event.membership() == Some(Membership::Join)).then(|| event.sender().to_string())
 }
 
 fn names_in_state(view: &View) -> Result<HashSet<String>> {
@@ -223,7 +201,7 @@ fn names_in_state(view: &View) -> Result<HashSet<String>> {
     for entry in status.state.known().entries(view, Prefix::server(&status.us)) {
         let entry = entry?;
         if entry.membership == Some(Membership::Join) {
-            names.extend(names_in(&*view.event(entry.event)?));
+            names.extend(joiner(&*view.event(entry.event)?));
         }
     }
     Ok(names)
@@ -232,23 +210,14 @@ fn names_in_state(view: &View) -> Result<HashSet<String>> {
 fn mentioned_in<'n>(event: &Event, names: &'n HashSet<String>) -> HashSet<&'n str> {
     #[derive(Default, Deserialize)]
     struct Content {
-        #[serde(default)]
-        body: Value,
         #[serde(rename = "m.mentions")]
-        mentions: Option<Value>,
+        mentions: Value,
     }
-    let Content { body, mentions } = event.content_as().unwrap_or_default();
-    let known = |name: &str| names.get(name).map(String::as_str);
-    let (mut found, is_for_all): (HashSet<_>, _) = if let Some(mentions) = mentions {
-        let users = mentions["user_ids"].as_array().into_iter().flatten();
-        (users.filter_map(Value::as_str).filter_map(known).collect(), mentions["room"] == true)
-    } else {
-        let text = body.as_str().unwrap_or_default().to_lowercase();
-        let parts = words::split(&text).chain(symbols(&text));
-        (parts.filter_map(known).collect(), text.contains(EVERYBODY))
-    };
+    let Content { mentions } = event.content_as().unwrap_or_default();
+    let users = mentions["user_ids"].as_array().into_iter().flatten().filter_map(Value::as_str);
+    let mut found = HashSet::from_iter(users.filter_map(|id| names.get(id)).map(String::as_str));
     // The default rules highlight an upgrade too.
-    if is_for_all || *event.kind() == TimelineEventType::RoomTombstone {
+    if mentions["room"] == true || *event.kind() == TimelineEventType::RoomTombstone {
         found.insert(EVERYBODY);
     }
     found

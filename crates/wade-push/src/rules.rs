@@ -6,7 +6,7 @@ use ruma::{
     push::{PushCondition, Ruleset},
 };
 use serde::{Deserialize, Serialize};
-use serde_json::{json, value::RawValue};
+use serde_json::value::RawValue;
 use wade_account_data::{AccountData, Key, parse_or_default};
 use wade_http::{MatrixError, Result};
 use wade_store::Store;
@@ -27,7 +27,7 @@ impl PushRulesContent {
     /// What is stored, if anything is, brought up to date with this version's default rules.
     pub fn new(user: &UserId, stored: Option<&RawValue>) -> Self {
         let mut content: Self = parse_or_default(stored);
-        content.global.update_with_server_default(defaults(user));
+        content.global.update_with_server_default(Ruleset::server_default(user));
         content
     }
 
@@ -60,7 +60,7 @@ impl PushRules {
         edit: impl FnOnce(&mut Ruleset) -> Result<()>,
     ) -> Result<()> {
         let change = |PushRulesContent { global }: &mut PushRulesContent| {
-            global.update_with_server_default(defaults(user));
+            global.update_with_server_default(Ruleset::server_default(user));
             edit(global)?;
             require_cheap(global)
         };
@@ -88,48 +88,30 @@ pub fn require_cheap(rules: &Ruleset) -> Result<()> {
     Ok(())
 }
 
-/// The specification's "Predefined Rules", with the three for mentions in plain text that it dropped
-/// in v1.17. Those apply only to events without `m.mentions`, which bridges and bots still send.
-fn defaults(user: &UserId) -> Ruleset {
-    let sound = json!({ "set_tweak": "sound", "value": "default" });
-    let highlight = json!({ "set_tweak": "highlight" });
-    let legacy = json!({
-        "override": [{
-            "rule_id": ".m.rule.contains_display_name", "default": true, "enabled": true,
-            "conditions": [{ "kind": "contains_display_name" }],
-            "actions": ["notify", sound, highlight],
-        }, {
-            "rule_id": ".m.rule.roomnotif", "default": true, "enabled": true,
-            "conditions": [
-                { "kind": "event_match", "key": "content.body", "pattern": "@room" },
-                { "kind": "sender_notification_permission", "key": "room" },
-            ],
-            "actions": ["notify", highlight],
-        }],
-        "content": [{
-            "rule_id": ".m.rule.contains_user_name", "default": true, "enabled": true,
-            "pattern": user.localpart(),
-            "actions": ["notify", sound, highlight],
-        }],
-    });
-    let legacy: Ruleset = serde_json::from_str(&legacy.to_string()).expect("the rules are valid");
-
-    let mut rules = Ruleset::server_default(user);
-    let successors = [".m.rule.is_user_mention", ".m.rule.is_room_mention"];
-    for (rule, successor) in legacy.override_.into_iter().zip(successors) {
-        let index = rules.override_.get_index_of(successor).expect("it is a default rule");
-        rules.override_.shift_insert(index + 1, rule);
-    }
-    rules.content = legacy.content;
-    rules
-}
-
 #[cfg(test)]
 mod tests {
     use ruma::{push::RuleKind, user_id};
     use serde_json::{json, value::to_raw_value};
 
     use super::PushRulesContent;
+
+    #[test]
+    fn the_mention_rules_that_the_specification_has_removed_are_dropped_from_what_is_stored() {
+        let rule = |id| {
+            json!({ "rule_id": id, "default": true, "enabled": true, "conditions": [],
+                    "pattern": "bob", "actions": ["notify"] })
+        };
+        let stored = json!({ "global": {
+            "override": [rule(".m.rule.contains_display_name"), rule(".m.rule.roomnotif")],
+            "content": [rule(".m.rule.contains_user_name")],
+        } });
+        let (user, stored) = (user_id!("@bob:a.test"), to_raw_value(&stored).unwrap());
+
+        for stored in [None, Some(&*stored)] {
+            let rules = json!(PushRulesContent::new(user, stored)).to_string();
+            assert!(!rules.contains(".m.rule.contains_") && !rules.contains("roomnotif"));
+        }
+    }
 
     #[test]
     fn a_stored_rule_that_is_nested_too_deeply_costs_no_other() {

@@ -5,7 +5,7 @@
 use std::sync::LazyLock;
 
 use ruma::{
-    push::{EventMatchConditionData, PushCondition, Ruleset},
+    push::{PushCondition, Ruleset},
     user_id,
 };
 use serde_json::{Value, json};
@@ -21,10 +21,9 @@ pub(super) struct Common(u32);
 static CONDITIONS: LazyLock<Vec<(Value, Condition)>> = LazyLock::new(|| {
     let user = user_id!("@someone:example.org");
     let Ruleset { override_, underride, .. } = Ruleset::server_default(user);
-    let at_room = EventMatchConditionData::new("content.body".into(), "@room".into());
     let mut common: Vec<(Value, Condition)> = Vec::new();
     let defaults = override_.into_iter().chain(underride).flat_map(|rule| rule.conditions);
-    for condition in defaults.chain([at_room.into()]) {
+    for condition in defaults {
         let json = json!(condition);
         if !json.to_string().contains(user.as_str())
             && !matches!(condition, PushCondition::SenderNotificationPermission(_))
@@ -39,9 +38,7 @@ static CONDITIONS: LazyLock<Vec<(Value, Condition)>> = LazyLock::new(|| {
 
 impl Common {
     /// How many bits stand for [`CONDITIONS`].
-    const LISTED: usize = 30;
-    /// The event has no `m.mentions`.
-    pub(super) const NO_MENTIONS: Self = Self(1 << 30);
+    const LISTED: usize = 31;
     /// The event's `m.mentions` lists at least one user.
     pub(super) const MENTIONS_USERS: Self = Self(1 << 31);
 
@@ -57,9 +54,8 @@ impl Common {
             return Ok(known);
         }
         let mut all = match event.content.get("m.mentions") {
-            None => Self::NO_MENTIONS,
             Some(mentions) if !mentions["user_ids"].items().is_empty() => Self::MENTIONS_USERS,
-            Some(_) => Self::default(),
+            _ => Self::default(),
         };
         for (bit, (_, condition)) in CONDITIONS.iter().enumerate() {
             all.0 |= u32::from(condition.holds(event, room)?) << bit;

@@ -26,10 +26,6 @@ pub(crate) use self::{
     condition::RoomContext, content::Content, glob::Glob, parsed_event::ParsedEvent,
 };
 
-/// These are switched off by an event's `m.mentions`, even an empty one.
-const LEGACY_MENTION_RULES: [&str; 3] =
-    [".m.rule.contains_display_name", ".m.rule.roomnotif", ".m.rule.contains_user_name"];
-
 /// One user's enabled rules, from the highest priority to the lowest.
 pub(crate) struct CompiledRules {
     rules: Vec<Rule>,
@@ -60,15 +56,12 @@ impl CompiledRules {
         let (rules, everywhere, by_room, member_counts) = Default::default();
         let mut all = Self { rules, everywhere, by_room, member_counts };
         for rule in ruleset.iter().filter(|rule| rule.enabled()) {
-            let (mut common, mut conditions) = conditions_of(rule);
+            let (common, mut conditions) = conditions_of(rule);
             if let AnyPushRuleRef::Override(rule) | AnyPushRuleRef::Underride(rule) = rule {
                 all.member_counts.extend(rule.conditions.iter().filter_map(|it| match it {
                     PushCondition::RoomMemberCount(count) => Some(count.is),
                     _ => None,
                 }));
-            }
-            if LEGACY_MENTION_RULES.contains(&rule.rule_id()) {
-                common.add(Common::NO_MENTIONS);
             }
             // This one reads the room's power levels, so it is asked last.
             conditions.sort_by_key(|it| matches!(it, Condition::SenderMayNotify(_)));
@@ -133,6 +126,8 @@ fn keywords_of(rule: AnyPushRuleRef, conditions: &[Condition]) -> Option<Query> 
     }
     let in_body = conditions.iter().find_map(|condition| match condition {
         Condition::BodyHas(glob) => Some(glob.query()),
+        // The name changes, so any row may have it.
+        Condition::BodyHasDisplayName => Some(Query::new("")),
         _ => None,
     });
     in_body.or_else(|| rule.triggers_highlight().then(|| Query::new("")))

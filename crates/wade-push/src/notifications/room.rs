@@ -284,13 +284,9 @@ impl RoomProgress {
         let start = passed_over.end;
         let earlier = match passed_over.is_empty() {
             true => Vec::new(),
-            false => mentions::rows_for(
-                view,
-                user_id,
-                self.stay.names(),
-                rules.in_room(view.id()).keywords(),
-                passed_over,
-            )?,
+            false => {
+                mentions::rows_for(view, user_id, rules.in_room(view.id()).keywords(), passed_over)?
+            }
         };
         Ok(Rows { earlier, start })
     }

@@ -42,12 +42,9 @@ impl Stay {
         self.names.get(self.names.partition_point(|&(from, _)| from > row))?.1.as_ref()
     }
 
-    pub(super) fn names(&self) -> impl Iterator<Item = &str> {
-        self.names.iter().filter_map(|(_, name)| name.as_ref()?.as_literal())
-    }
-
     /// Roughly the bytes of memory that it holds.
     pub(super) fn weight(&self) -> usize {
-        2 * size_of_val(&*self.names) + self.names().map(str::len).sum::<usize>()
+        let names = self.names.iter().filter_map(|(_, name)| name.as_ref()?.as_literal());
+        2 * size_of_val(&*self.names) + names.map(str::len).sum::<usize>()
     }
 }

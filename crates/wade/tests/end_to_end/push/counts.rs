@@ -1,7 +1,7 @@
 use futures_util::{StreamExt, stream};
 use serde_json::{Value, json};
 
-use super::{Scene, counts, unread};
+use super::{Scene, counts, unread, watch_own_name};
 use crate::harness::{User, World, escape, eventually, texts};
 
 #[tokio::test]
@@ -31,6 +31,7 @@ async fn counts_follow_receipts_redactions_and_the_users_own_messages() {
 #[tokio::test]
 async fn threads_are_counted_and_read_apart() {
     let scene @ Scene { room, ada, bob, .. } = &Scene::new().await;
+    watch_own_name(bob).await;
     let root = ada.say(room, "A topic").await;
     let related = |kind, to: &str, body| json!({ "body": body, "m.relates_to": { "rel_type": kind, "event_id": to } });
     let reply = scene.send(related("m.thread", &root, "A reply")).await;
@@ -54,6 +55,7 @@ async fn threads_are_counted_and_read_apart() {
 #[tokio::test]
 async fn what_was_said_while_a_user_was_out_of_the_room_is_not_counted() {
     let Scene { server, room, ada, bob } = &Scene::new().await;
+    watch_own_name(bob).await;
     ada.say(room, "One").await;
     assert_eq!(unread(bob, room).await, [1, 0]);
     bob.leave(room).await;
@@ -117,28 +119,28 @@ async fn open_invites_are_among_the_notifications() {
 async fn mentions_outlast_ten_thousand_later_messages_and_a_restart() {
     let mut scene = Scene::new().await;
     let Scene { room, ada, bob, .. } = &scene;
-    let name = json!({ "displayname": "Rob the Weirkeeper" });
-    bob.put(&format!("/profile/{}/displayname", bob.id), name).await.ok();
+    // Only the index can then find them.
+    bob.put(&format!("/pushrules/global/room/{room}"), json!({ "actions": [] })).await.ok();
     let answered = scene.mention().await;
     bob.say(room, "Here I am").await;
     let mut mentions = vec![
         answered,
         scene.mention().await,
-        ada.say(room, "Has anybody seen Bob?").await,
-        ada.say(room, "Ask rob the weirkeeper.").await,
+        scene.send(json!({ "body": "Both", "m.mentions": { "user_ids": [ada.id, bob.id] } })).await,
+        scene.mention().await,
         scene.send(json!({ "body": "Listen", "m.mentions": { "room": true } })).await,
     ];
-    ada.say(room, "We need another weirkeeper").await;
+    ada.say(room, "Has anybody seen Bob?").await;
     let regretted = scene.mention().await;
     ada.put(&format!("/rooms/{room}/redact/{regretted}/1"), json!({})).await.ok();
     ten_thousand_notices(&scene).await;
 
-    assert_eq!(unread(bob, room).await, [5, 4]);
+    assert_eq!(unread(bob, room).await, [4, 4]);
     scene.server.crash_and_restart().await;
     let Scene { room, bob, .. } = &scene;
-    assert_eq!(unread(bob, room).await, [5, 4]);
+    assert_eq!(unread(bob, room).await, [4, 4]);
     bob.reads(room, "m.read", &mentions[2], json!({})).await.ok();
-    assert_eq!(unread(bob, room).await, [3, 2]);
+    assert_eq!(unread(bob, room).await, [2, 2]);
     let listed = bob.get("/notifications?only=highlight").await.ok();
     mentions.reverse();
     assert_eq!(texts(&listed["notifications"], "/event/event_id"), mentions);
@@ -155,7 +157,8 @@ async fn keywords_and_any_number_of_mentions_outlast_ten_thousand_later_messages
     let Scene { server, room, ada, bob } = &scene;
     let dan = server.user("dan").await;
     dan.join(room, server.name()).await;
-    bob.put(&format!("/profile/{}/displayname", bob.id), json!({ "displayname": "🦊" })).await.ok();
+    // Only the index can then find them.
+    bob.put(&format!("/pushrules/global/room/{room}"), json!({ "actions": [] })).await.ok();
     let loud = json!(["notify", { "set_tweak": "highlight" }]);
     for (user, id, pattern, actions) in [
         (bob, "whole", "sluice gate", &loud),
@@ -165,14 +168,14 @@ async fn keywords_and_any_number_of_mentions_outlast_ten_thousand_later_messages
         let rule = json!({ "pattern": pattern, "actions": actions });
         user.put(&format!("/pushrules/global/content/{id}"), rule).await.ok();
     }
-    for text in ["The Sluice Gate is stuck", "A gate, a sluice", "Floodwaters!", "Hello 🦊"] {
+    for text in ["The Sluice Gate is stuck", "A gate, a sluice", "Floodwaters!"] {
         ada.say(room, text).await;
     }
     stream::iter(0..700).map(|_| scene.mention()).buffer_unordered(16).count().await;
     ten_thousand_notices(&scene).await;
 
     for _ in 0..2 {
-        assert_eq!(unread(&scene.bob, &scene.room).await, [704, 702]);
+        assert_eq!(unread(&scene.bob, &scene.room).await, [702, 701]);
         assert_eq!(unread(&dan, &scene.room).await[1], 2);
         scene.server.crash_and_restart().await;
     }
@@ -183,7 +186,7 @@ async fn a_receipt_for_the_main_timeline_reads_none_of_many_threads() {
     let scene @ Scene { room, ada, bob, .. } = &Scene::new().await;
     for _ in 0..300 {
         let thread = json!({ "rel_type": "m.thread", "event_id": ada.say(room, "A topic").await });
-        scene.send(json!({ "body": "Bob?", "m.relates_to": thread })).await;
+        scene.send(json!({ "body": "Bob?", "m.mentions": { "user_ids": [bob.id] }, "m.relates_to": thread })).await;
     }
     let last = ada.say(room, "That is all").await;
     bob.reads(room, "m.read", &last, json!({ "thread_id": "main" })).await.ok();
@@ -194,6 +197,7 @@ async fn a_receipt_for_the_main_timeline_reads_none_of_many_threads() {
 async fn a_message_is_searched_for_the_name_that_its_reader_had_then() {
     let mut scene = Scene::new().await;
     let Scene { room, ada, bob, .. } = &scene;
+    watch_own_name(bob).await;
     for name in ["Robert", &"я".repeat(200), "Weirkeeper"] {
         ada.say(room, "We need a weirkeeper").await;
         bob.put(&format!("/profile/{}/displayname", bob.id), json!({ "displayname": name }))

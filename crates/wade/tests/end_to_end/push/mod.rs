@@ -38,6 +38,15 @@ impl Scene {
     }
 }
 
+/// Has `user` ask, by a rule of their own, to be alerted to their display name in any text.
+async fn watch_own_name(user: &User) {
+    let rule = json!({
+        "conditions": [{ "kind": "contains_display_name" }],
+        "actions": ["notify", { "set_tweak": "highlight" }],
+    });
+    user.put("/pushrules/global/override/my_name", rule).await.ok();
+}
+
 /// The notification count and the highlight count.
 pub(crate) fn counts(counts: &Value) -> [u64; 2] {
     ["notification_count", "highlight_count"].map(|name| counts[name].as_u64().unwrap())

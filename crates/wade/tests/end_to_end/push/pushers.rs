@@ -303,6 +303,7 @@ async fn full_state_pushes_nothing_that_earlier_rules_have_pushed_or_muted() {
     home.set("push.allow_ips", ["127.0.0.1"]).start().await;
     let ((hub, gate), mut gateway) = tokio::join!(world.gated_wade(), Gateway::start());
     let (ada, bob) = (hub.user("ada").await, home.user("bob").await);
+    super::watch_own_name(&bob).await;
     let room = ada.create_public_room().await;
     gate.hold("/state");
     bob.join(&room, hub.name()).await;
@@ -337,6 +338,7 @@ async fn the_first_words_of_a_direct_chat_notify_once_its_members_are_known() {
     let (ada, bob) = (hub.user("ada").await, home.user("bob").await);
     let groups = "/pushrules/global/underride/.m.rule.message/actions";
     bob.put(groups, json!({ "actions": [] })).await.ok();
+    super::watch_own_name(&bob).await;
     let room = ada.create_public_room().await;
     gate.hold("/state");
     bob.join(&room, hub.name()).await;

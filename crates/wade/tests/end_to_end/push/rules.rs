@@ -19,13 +19,15 @@ async fn rules_are_edited_in_order_and_reach_other_devices() {
     assert_eq!(bob.get(&rule("second/enabled")).await.ok(), json!({ "enabled": false }));
     assert_eq!(bob.get(&rule("third/actions")).await.ok(), json!({ "actions": [] }));
     bob.get(&rule("first")).await.refused(404, "M_NOT_FOUND");
-    bob.delete(&rule(".m.rule.contains_user_name")).await.refused(400, "M_INVALID_PARAM");
+    bob.delete("/pushrules/global/override/.m.rule.is_user_mention")
+        .await
+        .refused(400, "M_INVALID_PARAM");
     let costly = json!({ "pattern": "?".repeat(600), "actions": [] });
     bob.put(&rule("costly"), costly).await.refused(400, "M_INVALID_PARAM");
 
     let sync = bob.sync(sync["next_batch"].as_str()).await;
     let rules = &content(&sync["account_data"], "m.push_rules")["global"]["content"];
-    assert_eq!(texts(rules, "/rule_id"), ["second", "third", ".m.rule.contains_user_name"]);
+    assert_eq!(texts(rules, "/rule_id"), ["second", "third"]);
 }
 
 #[tokio::test]
@@ -38,14 +40,15 @@ async fn a_room_set_to_mentions_counts_only_mentions_and_keywords() {
     dan.join(room, server.name()).await;
 
     ada.say(room, "Nothing much").await;
-    dan.say(room, "@room, though I may not").await;
+    let to_all = json!({ "body": "Lunch", "m.mentions": { "room": true } });
+    dan.send(room, "m.room.message", to_all.clone()).await;
+    ada.say(room, "@room: has anybody seen Bob?").await;
     scene.send(json!({ "body": "Bob, but not a mention", "m.mentions": {} })).await;
     assert_eq!(unread(bob, room).await, [0, 0]);
     ada.say(room, "Soldering at six").await;
-    ada.say(room, "Are you there, BOB?").await;
-    ada.say(room, "@room: lunch").await;
+    scene.send(to_all).await;
     scene.mention().await;
-    assert_eq!(unread(bob, room).await, [4, 3]);
+    assert_eq!(unread(bob, room).await, [3, 2]);
 }
 
 #[tokio::test]
