@@ -310,6 +310,7 @@ impl Batch {
         for sql in [
             "DELETE FROM devices WHERE user_id = ?1 AND device_id = ?2",
             "DELETE FROM retired_tokens WHERE user_id = ?1 AND device_id = ?2",
+            "DELETE FROM sliding_connections WHERE user_id = ?1 AND device_id = ?2",
             "DELETE FROM device_keys WHERE user_id = ?1 AND device_id = ?2",
             "DELETE FROM one_time_keys WHERE user_id = ?1 AND device_id = ?2",
             "DELETE FROM claimed_keys WHERE user_id = ?1 AND device_id = ?2",

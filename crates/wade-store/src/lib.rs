@@ -63,6 +63,7 @@ pub mod rooms;
 mod runs;
 mod schema;
 pub mod seen_users;
+pub mod sliding_connections;
 mod sqlite;
 mod store;
 mod stream_times;

@@ -92,6 +92,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("older_tokens.sql"),
     include_str!("redaction_jobs.sql"),
     include_str!("email_links.sql"),
+    include_str!("sliding_connections.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

@@ -402,6 +402,7 @@ fixed! { encryption:
 }
 
 fixed! { clients:
+    sliding_sync_repeats_no_event_after_a_restart,
     an_expired_mention_is_not_counted,
     num_live_counts_the_new_events_of_a_timeline,
     the_gap_of_a_room_that_was_held_back_has_its_messages,
@@ -433,11 +434,6 @@ fixed! { clients:
     sliding_sync_gives_sticky_events_if_asked_later,
     a_new_login_under_an_old_device_id_loses_no_message,
     delayed_events_go_out_in_order_after_a_restart,
-}
-
-known_issues! { client_views:
-    sliding_sync_repeats_no_event_after_a_restart
-        => "one connection was given a message 2 times",
 }
 
 known_issues! { catching_up:

@@ -1,6 +1,6 @@
 //! What one of a device's sliding syncs has been sent.
 //!
-//! This is only in memory. `pos` carries an ordinary sync token as well, so when a connection is
+//! This is in memory, and its rooms are [saved](super::saved) too. `pos` carries an ordinary sync token as well, so when a connection is
 //! forgotten its rooms are sent afresh, marked `initial`, and everything else goes on from the token:
 //! no device list change is missed, no withdrawal, and no room that the user has left.
 
@@ -11,15 +11,15 @@ use std::{
 
 use quick_cache::{Weighter, sync::Cache};
 use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId, RoomId};
-use serde::{Serialize, Serializer};
+use serde::{Deserialize, Serialize, Serializer};
 use wade_http::{MatrixError, Result};
-use wade_poll::UserRoom;
+use wade_poll::{Poller, UserRoom};
 use wade_store::{
     Store, StreamPosition,
     change_index::{Cursor, Kind},
 };
 
-use super::{Context, request::Request};
+use super::{Context, request::Request, saved};
 use crate::{reading::Token, sync::sent_members::SentMembers};
 
 /// Enough for 2,000 devices that each follow a hundred rooms.
@@ -27,6 +27,8 @@ const BYTES_IN_ALL: u64 = 128 << 20;
 
 pub(super) struct Pos {
     pub connection: u64,
+    /// As in [`Connection`].
+    pub saved: Option<u64>,
     /// The earliest in [`Connection::untold`], which thus outlasts the connection.
     pub untold_after: Option<StreamPosition>,
     pub token: Token,
@@ -36,6 +38,7 @@ pub(super) struct Pos {
 #[derive(Clone, Copy)]
 pub(super) struct Resumed {
     connection: u64,
+    pub saved: Option<u64>,
     untold_after: Option<StreamPosition>,
 }
 
@@ -48,7 +51,11 @@ impl Pos {
                 Some((id, position)) => (id, Some(StreamPosition(position.parse().ok()?))),
                 None => (connection, None),
             };
-            let resumed = Resumed { connection: connection.parse().ok()?, untold_after };
+            let (connection, saved) = match connection.split_once('_') {
+                Some((id, saved)) => (id, Some(saved.parse::<i64>().ok()?.try_into().ok()?)),
+                None => (connection, None),
+            };
+            let resumed = Resumed { connection: connection.parse().ok()?, saved, untold_after };
             let is_past =
                 untold_after <= Some(cursor.position) && cursor.position <= store.position();
             is_past.then_some((resumed, cursor))
@@ -60,7 +67,8 @@ impl Pos {
 impl Serialize for Pos {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let untold = self.untold_after.map(|after| format!("-{}", after.0)).unwrap_or_default();
-        serializer.collect_str(&format_args!("{}{untold}.{}", self.connection, self.token))
+        let saved = self.saved.map(|id| format!("_{id}")).unwrap_or_default();
+        serializer.collect_str(&format_args!("{}{saved}{untold}.{}", self.connection, self.token))
     }
 }
 
@@ -69,12 +77,14 @@ impl Serialize for Pos {
 pub(super) struct Connection {
     /// Drawn anew for each answer.
     pub id: u64,
+    /// The ID under which its rooms are [saved](super::saved).
+    pub saved: Option<u64>,
     /// The fingerprint of the request that it answered, if it did so in full.
     pub asked: Option<u64>,
     /// The `pos` from which it was resumed without its rooms.
     pub forgotten_at: Option<StreamPosition>,
     /// The joined rooms with withdrawals that the client has synced past, and where it did so.
-    untold: BTreeMap<OwnedRoomId, StreamPosition>,
+    pub untold: BTreeMap<OwnedRoomId, StreamPosition>,
     /// For its first answer after it was forgotten: any room may have such withdrawals after this.
     any_untold_after: Option<StreamPosition>,
     pub counts: Vec<usize>,
@@ -123,13 +133,18 @@ impl Connection {
     }
 
     pub(super) fn pos(&self, token: Token) -> Pos {
-        Pos { connection: self.id, untold_after: self.untold.values().min().copied(), token }
+        Pos {
+            connection: self.id,
+            saved: self.saved,
+            untold_after: self.untold.values().min().copied(),
+            token,
+        }
     }
 }
 
 pub(super) type Followed = Arc<BTreeSet<OwnedRoomId>>;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct SentRoom {
     /// Where the room dropped out of the window, or began to be held back. `None` while it is up to date.
     pub until: Option<StreamPosition>,
@@ -156,15 +171,22 @@ impl Default for Connections {
 }
 
 impl Connections {
-    pub(super) fn recall(&self, request: &Request) -> Connection {
-        let Some((resumed, since)) = request.pos else { return Connection::default() };
+    pub(super) async fn recall(
+        &self,
+        parts: (&Store, &Poller),
+        request: &Arc<Request>,
+    ) -> Result<Connection> {
+        let Some((resumed, since)) = request.pos else { return Ok(Connection::default()) };
         let mut known = self.0.get(&key(request)).into_iter().flatten();
+        if let Some(connection) = known.find(|connection| connection.id == resumed.connection) {
+            return Ok(connection);
+        }
         let forgotten = || Connection {
             forgotten_at: Some(since.position),
             any_untold_after: resumed.untold_after,
             ..<_>::default()
         };
-        known.find(|connection| connection.id == resumed.connection).unwrap_or_else(forgotten)
+        Ok(saved::load(parts, request).await?.unwrap_or_else(forgotten))
     }
 
     pub(super) fn keep(&self, request: &Request, before: Connection, after: Connection) {

@@ -12,6 +12,7 @@ mod filters;
 mod lists;
 mod request;
 mod rooms;
+mod saved;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -45,7 +46,7 @@ pub(crate) async fn sync(
     if request.pos.is_none() {
         poller.wait_for_catch_up(user_id).await?;
     }
-    let before = connections.recall(&request);
+    let before = connections.recall((&store, &poller), &request).await?;
     let (poll, mut seen) =
         (poller.poll(user_id, Some(device_id), request.timeout), request.since());
     // A request that asks for more than the last one may have an answer though nothing has changed.
@@ -59,11 +60,12 @@ pub(crate) async fn sync(
             let events = response.rooms.values().map(RoomResult::event_count).sum();
             Ok((is_empty, into_body(response, events)?, snapshot.cursor, after))
         };
-        let (is_empty, body, now, after) = match may_wait {
+        let (is_empty, body, now, mut after) = match may_wait {
             true => poll.next(seen, read).await?,
             false => poll.now(seen, read).await?,
         };
         if !is_empty || poll.has_expired() {
+            saved::save(&store, &request, &before, &mut after).await;
             connections.keep(&request, before, after);
             return Ok(body);
         }
@@ -123,6 +125,7 @@ fn answer(
     let names = request.body.lists.keys().cloned();
     let lists = names.zip(&counts).map(|(name, &count)| (name, ListResult { count })).collect();
     (connection.id, connection.counts) = (rand::random(), counts);
+    connection.saved = Some(saved::id_of(connection));
     let pos = connection.pos(Token::Stream(snapshot.now, snapshot.cursor.memory));
     Ok((is_empty, Response { pos, txn_id: request.body.txn_id.clone(), lists, rooms, extensions }))
 }

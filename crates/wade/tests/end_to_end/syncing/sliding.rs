@@ -506,3 +506,25 @@ async fn a_room_that_was_just_joined_is_above_one_that_has_been_silent_since() {
         assert!(new >= silent, "{visibility}");
     }
 }
+
+#[tokio::test]
+async fn a_restart_repeats_nothing_of_a_room_in_the_window_or_behind_it() {
+    let mut server = World::new().wade().await;
+    let ada = server.user("ada").await;
+    let (behind, top) = (ada.create_public_room().await, ada.create_public_room().await);
+    let mut slider = Slider::new(&ada, 1);
+    for room in [&behind, &top] {
+        ada.say(room, "Once").await;
+        assert_eq!(bodies(&slider.now().await["rooms"][room]), ["Once"]);
+    }
+    ada.say(&behind, "In a lost answer").await;
+    slider.ask(0).await.ok();
+
+    server.crash_and_restart().await;
+
+    slider.body["lists"]["all"]["ranges"] = json!([[0, 9]]);
+    let answer = slider.now().await;
+    assert_eq!(rooms(&answer), [&behind]);
+    let entry = &answer["rooms"][&behind];
+    assert_eq!((bodies(entry), entry.get("initial")), (vec!["In a lost answer".to_owned()], None));
+}
