@@ -78,6 +78,7 @@ is the machine's load average.
 - [A witness decides what turns on stripped levels](stripped-levels.md)
 - [What a peer's state may change](what-a-peers-state-may-change.md)
 - [A copy without its content](redacted-copies.md)
+- [Old events wait for our absence to be fetched](reading-across-an-absence.md)
 
 ## Delivery
 
@@ -105,6 +106,7 @@ is the machine's load average.
 - [The index files mentions](old-mentions.md)
 - [A receipt of an unknown user is shown](receipts-under-partial-state.md)
 - [Sliding sync is a window on the same sync](sliding-sync.md)
+- [A device's own events stay out of gaps](own-events-in-gaps.md)
 - [Device lists across a partial join](device-lists.md)
 - [Files are streamed to a folder, and images are decoded one at a time](media.md)
 - [A login in progress lives in a cookie](single-sign-on.md)

@@ -42,3 +42,20 @@ A rule that leaves no word to seek, such as `*oo*` or a highlighted sender, has 
 
 - The filters know words. So in the backlog a keyword is not found in the middle of one, where the rules would take a letter beyond ASCII for a boundary.
 - What an earlier version has indexed is not indexed again, since new relations would wait behind that for as long as the history takes to read.
+
+## Plain messages, later
+
+One unread message behind 10,000 notices was not counted. Bounding rows was the mistake: the bound is now 10,000 *notifications*, counted from the newest back.
+
+| who would read the whole backlog, and never reach that | so |
+|---|---|
+| A user who wants only mentions | The walk is skipped unless an ordinary message, plain or encrypted, would notify them. |
+| A user who has read everything, by receipts for the main timeline | Before such a receipt, or their own last message there, only the unread replies that the index lists are read. |
+| A user in a room of bots' notices | 100,000 rows are read at once. The rest follows 3,000 at a time, each part waking the user's own sync for the next. So there is no task, and no work for somebody who has gone. |
+
+No times were measured for this.
+
+## Names, later
+
+The specification dropped the three rules for names and `@room` in plain text in v1.17, and so has Synapse. We had kept them for bridges and bots, while announcing v1.20.
+A user named `you` had 2,189 highlights after an outage. They are gone, and with them the filing of names that is described above. A user who wants that adds a keyword.

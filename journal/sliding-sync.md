@@ -33,6 +33,18 @@ For a user in 500 rooms, on a busy machine, at the median of five requests:
 
 matrix-sdk, of which Element X is made, is run against it in `the_rust_sdk_joins_a_remote_room_and_speaks_before_its_state_is_here`.
 
+## A restart
+
+A forgotten connection repeated every room's timeline. `initial` makes that harmless to a client that obeys it, but we promise no repeats.
+
+| | |
+|---|---|
+| Put the rooms into `pos`. | A thousand rooms do not fit in a URL. |
+| Save each answer. | A commit for each message and device. |
+| **Save the rooms when they change.** | A room that is up to date has no position of its own, so that is only when the window or the request changes. |
+
+`pos` names the record by a fingerprint of its content. A connection keeps two, for a lost answer, and a device sixteen. If the record cannot be written or found, the rooms come afresh as before.
+
 ## A client that gives up its `pos`
 
 It gets each room as `initial`, without the withdrawn event and without a redaction of it. That is no wrong answer. MSC4186 sets the flag "if the client should replace all room data with what is returned",

@@ -1,4 +1,4 @@
-# A redacted event is still judged by its content (open)
+# A redacted event is still judged by its content
 
 **Found by** a model testing clients.
 
@@ -6,6 +6,6 @@
 
 **The cause**, from reading the code. `send` in `rooms/profile_announcer.rs` and `has_url` in `reading/filter.rs` read the stored event, which has its content until that is erased.
 
-**The fix.** None was tried.
+**The fix.** Both read the event as it is shown.
 
-**The test.** `a_redacted_event_is_not_judged_by_its_content` is expected to fail.
+**The test.** `a_redacted_event_is_not_judged_by_its_content`.

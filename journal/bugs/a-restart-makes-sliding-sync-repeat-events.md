@@ -1,4 +1,4 @@
-# A restart makes sliding sync repeat events (open)
+# A restart makes sliding sync repeat events
 
 **Found by** a model testing clients.
 
@@ -6,6 +6,6 @@
 
 **The cause**, from reading the code. Connections are only in memory (`sync/sliding/connection.rs`), and a room that a connection does not know is given afresh.
 
-**The fix.** None was tried.
+**The fix.** A connection's rooms are [saved when they change](../sliding-sync.md#a-restart).
 
-**The test.** `sliding_sync_repeats_no_event_after_a_restart` is expected to fail.
+**The test.** `sliding_sync_repeats_no_event_after_a_restart`.

@@ -1,4 +1,4 @@
-# A short visit shows a redacted message (open)
+# A short visit shows a redacted message
 
 **Found by** a model testing the core.
 
@@ -6,6 +6,6 @@
 
 **The cause.** The absence is fetched after a pause, and only while we have a member. Nothing holds back older content meanwhile.
 
-**The fix.** None yet.
+**The fix.** Older events are [withheld until the absence is fetched](../reading-across-an-absence.md).
 
-**The test.** `a_short_visit_shows_no_message_that_was_redacted_before_it` is expected to fail.
+**The test.** `a_short_visit_shows_no_message_that_was_redacted_before_it`.

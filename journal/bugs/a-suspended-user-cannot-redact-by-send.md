@@ -1,4 +1,4 @@
-# A suspended user cannot redact by `/send` (open)
+# A suspended user cannot redact by `/send`
 
 **Found by** a model testing clients.
 
@@ -6,6 +6,6 @@
 
 **The cause**, from reading the code. `permits` in `suspension.rs` lists only `redact`, and `send_message` lacks the check of the target that `redact` has.
 
-**The fix.** None was tried.
+**The fix.** That path is permitted, and both share the check of the target. A delay on it is still refused.
 
-**The test.** `a_suspended_user_can_redact_by_send` is expected to fail.
+**The test.** `a_suspended_user_can_redact_by_send`.

@@ -1,4 +1,4 @@
-# An expired mention stays unread until a restart (open)
+# An expired mention stays unread until a restart
 
 **Found by** a model testing clients.
 
@@ -6,6 +6,6 @@
 
 **The cause**, from reading the code. `resume` in `notifications/room.rs` keeps the cached counts, and nothing trims them to what is still shown.
 
-**The fix.** None was tried.
+**The fix.** What lies before the horizon is dropped from the unread. Expiry also wakes the syncs of the room, and those whose count has changed are told.
 
-**The test.** `an_expired_mention_is_not_counted` is expected to fail.
+**The test.** `an_expired_mention_is_not_counted` and `a_running_client_is_told_when_an_unread_mention_expires`.

@@ -1,4 +1,4 @@
-# Expiry hides a ban from a lazy client (open)
+# Expiry hides a ban from a lazy client
 
 **Found by** a model testing clients.
 
@@ -6,6 +6,6 @@
 
 **The cause**, from reading the code. Probably `mark_at_since` in `sync/room.rs` finds no mark once that has expired, so the room starts afresh, without its members.
 
-**The fix.** None was tried.
+**The fix.** A lazy client whose token has lost its mark is sent every member, unless its user has only just joined. Nothing is left to say which members it lacks, so in a huge room that is a large answer.
 
-**The test.** `a_lazy_client_learns_of_a_ban_that_has_expired` is expected to fail.
+**The test.** `a_lazy_client_learns_of_a_ban_that_has_expired`.

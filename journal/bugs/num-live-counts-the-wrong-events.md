@@ -1,4 +1,4 @@
-# `num_live` counts the wrong events (open)
+# `num_live` counts the wrong events
 
 **Found by** a model testing clients.
 
@@ -6,6 +6,6 @@
 
 **The cause**, from reading the code. `live_events` in `sync/sliding/rooms.rs` counts rows of the log, whether or not they are in the timeline. For a room that was left the count is at most one.
 
-**The fix.** None was tried.
+**The fix.** It counts the timeline's own entries after the mark, in left rooms too.
 
-**The test.** `num_live_counts_the_new_events_of_a_timeline` is expected to fail.
+**The test.** `num_live_counts_the_new_events_of_a_timeline`.

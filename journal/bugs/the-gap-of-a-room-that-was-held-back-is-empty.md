@@ -1,4 +1,4 @@
-# The gap of a room that was held back is empty (open)
+# The gap of a room that was held back is empty
 
 **Found by** a model testing federation.
 
@@ -6,6 +6,6 @@
 
 **The cause**, from reading the code. The token moves on while the room is held back (`sync/held_back.rs`), and `/messages` takes `to` as a plain position.
 
-**The fix.** None was tried.
+**The fix.** `/messages` takes such a token back to the last lazy answer, or else to the user's last departure, as the sync does.
 
-**The test.** `the_gap_of_a_room_that_was_held_back_has_its_messages` is expected to fail.
+**The test.** `the_gap_of_a_room_that_was_held_back_has_its_messages`.
