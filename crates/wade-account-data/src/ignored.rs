@@ -53,7 +53,7 @@ impl IgnoredUsers {
         Self { users: listed(user, list), ..self.clone() }
     }
 
-    /// Has `batch`, which gives the user's global `event_type` this `content`, make news of the invites
+    /// Has `batch`, which gives the user's global `event_type` this `content`, note the invites
     /// that were hidden until then. A sync may have passed over those. This blocks.
     pub(crate) fn uncover_invites(
         store: &Store,
@@ -70,7 +70,7 @@ impl IgnoredUsers {
             let mut invites = store.inviters(user)?;
             invites
                 .retain(|(_, by)| before.hides_invites_from(by) && !after.hides_invites_from(by));
-            batch.renew_invites(user, invites.iter().map(|(room, _)| &**room), read_at);
+            batch.uncover_invites(user, invites.iter().map(|(room, _)| &**room), read_at);
         }
         Ok(())
     }

@@ -5,7 +5,6 @@ use wade_graph::{EventHash, Membership};
 
 use crate::{
     Batch, Result, Store, StreamPosition,
-    change_index::Kind,
     rooms::MembershipRecord,
     value::{Packed, params},
 };
@@ -22,6 +21,16 @@ impl Store {
             }
         }
         Ok(found)
+    }
+
+    /// The rooms whose invites a setting has uncovered after `since`. Some may have ended.
+    pub fn uncovered_invites(
+        &self,
+        user: &UserId,
+        since: StreamPosition,
+    ) -> Result<Vec<OwnedRoomId>> {
+        let sql = "SELECT room_id FROM uncovered_invites WHERE user_id = ?1 AND position > ?2";
+        self.values(sql, params![user, since])
     }
 
     /// Who sent the member event of `record`.
@@ -46,8 +55,9 @@ impl Store {
 }
 
 impl Batch {
-    /// Makes news of the user's invites to `rooms`, and of any that have come since those were `read_at`.
-    pub fn renew_invites<'r>(
+    /// Notes that this commit uncovers the user's invites to `rooms`, and may uncover any that have come
+    /// since those were `read_at`.
+    pub fn uncover_invites<'r>(
         &mut self,
         user: &UserId,
         rooms: impl IntoIterator<Item = &'r RoomId>,
@@ -55,16 +65,16 @@ impl Batch {
     ) {
         for room in rooms {
             self.push_at_position(
-                "UPDATE memberships SET position = ?4
-                 WHERE user_id = ?1 AND membership = ?2 AND room_id = ?3",
-                params![user, Packed(Membership::Invite), room],
+                "INSERT INTO uncovered_invites VALUES (?1, ?2, ?3)
+                 ON CONFLICT (user_id, room_id) DO UPDATE SET position = excluded.position",
+                params![user, room],
             );
         }
         self.push_at_position(
-            "UPDATE memberships SET position = ?4
-             WHERE user_id = ?1 AND membership = ?2 AND position > ?3",
+            "INSERT INTO uncovered_invites SELECT user_id, room_id, ?4 FROM memberships
+             WHERE user_id = ?1 AND membership = ?2 AND position > ?3
+             ON CONFLICT (user_id, room_id) DO UPDATE SET position = excluded.position",
             params![user, Packed(Membership::Invite), read_at],
         );
-        self.touch(user, Kind::Memberships);
     }
 }

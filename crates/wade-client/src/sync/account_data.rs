@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 
 use ruma::{OwnedRoomId, RoomId, UserId};
+use wade_graph::Membership;
+use wade_poll::UserRoom;
 use wade_push::PushRulesContent;
 use wade_store::{
     Result, Store, StreamPosition,
@@ -18,6 +20,8 @@ pub(super) struct AccountDataUpdate {
     pub global: Vec<BasicEvent>,
     by_room: BTreeMap<OwnedRoomId, Vec<BasicEvent>>,
     is_complete: bool,
+    /// The rooms whose invites a setting has kept from the client, and no longer does.
+    uncovered: Vec<OwnedRoomId>,
 }
 
 impl AccountDataUpdate {
@@ -34,6 +38,9 @@ impl AccountDataUpdate {
                     Some(room) => update.by_room.entry(room).or_default().push(event(record)),
                     None => update.global.push(event(record)),
                 }
+            }
+            if let Some(since) = since.filter(|_| !update.global.is_empty()) {
+                update.uncovered = store.uncovered_invites(user, since)?;
             }
             update.complete_push_rules(user);
         }
@@ -58,8 +65,12 @@ impl AccountDataUpdate {
             .any(|it| matches!(&*it.event_type, "m.push_rules" | "m.ignored_user_list"))
     }
 
+    pub(super) fn uncovers(&self, UserRoom { record, .. }: &UserRoom) -> bool {
+        record.membership == Membership::Invite && self.uncovered.contains(&record.room_id)
+    }
+
     pub(super) fn rooms(&self) -> impl Iterator<Item = &OwnedRoomId> {
-        self.by_room.keys()
+        self.by_room.keys().chain(&self.uncovered)
     }
 
     pub(super) fn changes_in(&self, room: &RoomId) -> Vec<BasicEvent> {

@@ -164,7 +164,10 @@ impl<'a> Answer<'a> {
             let id = &*room.record.room_id;
             let (now, mut sent) = (self.snapshot.now, sent.in_room(id));
             let Some(ask) = self.ask.about(room, now)? else { return Ok(None) };
-            let ask = held_back::resume(ask, room)?;
+            let mut ask = held_back::resume(ask, room)?;
+            if self.account_data.uncovers(room) {
+                ask.to_mut().full_state = true;
+            }
             let is_behind = ask.is_lost() || ask.position() != self.ask.position();
             let extras = |is_new| {
                 let mut extras = self.extras(id, is_new || is_behind)?;

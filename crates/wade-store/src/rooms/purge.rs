@@ -28,6 +28,7 @@ const BY_ID: &[&str] = &[
     "DELETE FROM device_list_changes WHERE scope = ?1",
     "DELETE FROM early_invites WHERE room_id = ?1",
     "DELETE FROM held_invites WHERE room_id = ?1",
+    "DELETE FROM uncovered_invites WHERE room_id = ?1",
     "DELETE FROM unannounced_profiles WHERE room_id = ?1",
     "DELETE FROM former_aliases WHERE room_id = ?1",
     "DELETE FROM memberships WHERE room_id = ?1 AND outside IS NULL",

@@ -94,6 +94,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("email_links.sql"),
     include_str!("unfinished_upgrades.sql"),
     include_str!("sliding_connections.sql"),
+    include_str!("uncovered_invites.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.
