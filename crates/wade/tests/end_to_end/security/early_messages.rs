@@ -1,8 +1,8 @@
 //! A member can have its messages shown early, and pending for good, by citing invented parents.
 
-use serde_json::json;
+use serde_json::{Value, json};
 
-use super::attacker::{Member, Signed, invented_id, push};
+use super::attacker::{Member, Signed, event, invented_id, push};
 use crate::harness::{PolicyServer, Victim};
 
 /// Nothing is shown early while all that waits is from one server, so each attacker has an accomplice.
@@ -45,5 +45,37 @@ async fn being_shown_early_evades_neither_a_ban_nor_the_policy_server() {
 
     for (id, _) in hidden {
         ada.event(room, &id).await.refused(404, "M_NOT_FOUND");
+    }
+}
+
+/// A sync wakes on the commit that shows such a message, and the room's status follows a moment later.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sync_has_every_early_message_while_another_users_removal_is_pending() {
+    let victim = Victim::new().await;
+    let Victim { server, ada, room, .. } = &victim;
+    let (member, accomplice) = tokio::join!(Member::join(&victim), Member::join(&victim));
+    let bob = server.user("bob").await;
+    bob.join(room, server.name()).await;
+    let levels = crate::joining::promote(ada, room, member.server.user().as_str()).await;
+    let bobs_join = &ada.state(room).await[&("m.room.member".into(), bob.id.clone())];
+    let kick = json!({
+        "type": "m.room.member", "state_key": bob.id, "content": { "membership": "leave" },
+        "auth_events": [member.join, levels, bobs_join], "prev_events": [invented_id()],
+    });
+    push(&member.server, server.name(), [event(&member.server, room, kick)]).await.ok();
+    push_orphan(&victim, &member, "First").await;
+    let (mut last, _) = push_orphan(&victim, &accomplice, "Hello").await;
+    ada.sees(room, &last).await;
+
+    let mut following = ada.following(ada.token_now().await);
+    for n in 0..100 {
+        let message = accomplice.message(room, &[last], &n.to_string());
+        last = message.0.clone();
+        let has_it = |sync: &Value| sync.to_string().contains(&last);
+        let (_, pushed) = tokio::join!(
+            following.until(has_it),
+            push(&accomplice.server, server.name(), [message])
+        );
+        pushed.ok();
     }
 }
