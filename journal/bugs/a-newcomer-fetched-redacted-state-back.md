@@ -11,5 +11,8 @@ If such state does come whole, the last 2,000 events of history are fetched, wit
 
 **The tests.** The stories `a-newcomer-takes-no-redacted-topic-from-a-witness` and `a-newcomer-takes-no-redacted-topic-from-synapse`.
 
-**What is left.** If the event's own server is gone or has missed the redaction too, and that is further back, the text is shown until somebody scrolls there.
-`a_newcomer_shows_no_redacted_topic_though_its_own_server_has_missed_the_redaction` is expected to fail.
+**A second fix.** The event's own server may be gone, or have missed the redaction too. So if a witness has such state stripped, another's whole copy is not taken until the history since then is here and has no redaction.
+That history is fetched however long it is, and the state is flagged meanwhile. If it is lost or has expired, the event passes for redacted. The price is that a witness which blanks old state can have us fetch that history.
+The tests are `a_newcomer_shows_no_redacted_topic_though_its_own_server_has_missed_the_redaction` and `a_topic_that_only_a_witness_has_blanked_is_shown_once_history_has_no_redaction`.
+
+**What is left.** A whole copy that comes unasked, as in a state or from our resident, is taken as before.

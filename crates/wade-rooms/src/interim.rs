@@ -2,7 +2,7 @@
 //!
 //! Every reason is listed here, and clients are told only whether there is one.
 
-use crate::Status;
+use crate::{ContentSearch, Status};
 
 /// A reason to flag a room's state as interim.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,6 +19,8 @@ pub enum Interim {
     ForgoneEvent,
     /// A state event is held without its content, which is yet to be sought.
     StrippedEvent,
+    /// Servers differ on whether an old state event has been redacted, and history is being fetched to tell.
+    DisputedRedaction,
 }
 
 impl Status {
@@ -31,6 +33,10 @@ impl Status {
             (Interim::ChangeWaiting, self.has_changes_waiting),
             (Interim::ForgoneEvent, !self.forgone.is_empty()),
             (Interim::StrippedEvent, self.awaits_content()),
+            (
+                Interim::DisputedRedaction,
+                self.stripped.values().any(|it| *it == ContentSearch::Disputed),
+            ),
         ];
         let is_full = !self.state.is_partial();
         reasons.into_iter().filter_map(move |(reason, holds)| (is_full && holds).then_some(reason))

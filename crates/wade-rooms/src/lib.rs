@@ -110,7 +110,8 @@ pub use self::{
     unproven::Unproven,
     view::{
         Absence, Access, CommonDescendant, Cut, Disclosed, Excerpt, GapReach, HeadStatus,
-        HistoryPage, Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp, Missed, Order,
-        Outgoing, Scroll, Shown, StateAccess, StateBehindGap, StateIds, View, precheck::Precheck,
+        HistoryPage, HistorySince, Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp,
+        Missed, Order, Outgoing, Scroll, Shown, StateAccess, StateBehindGap, StateIds, View,
+        precheck::Precheck,
     },
 };

@@ -188,6 +188,8 @@ pub enum ContentSearch {
     Unfinished,
     /// All who should have it have only a stripped copy, so it was redacted.
     Over,
+    /// A witness has it stripped, and another server has it whole. The history since says who is right.
+    Disputed,
 }
 
 /// For how long an [assembled](crate::Room::assemble) state may be kept, which no record names. An epoch

@@ -2,6 +2,9 @@
 //!
 //! The witnesses and the event's own server are asked for it. Most servers apply history visibility to
 //! `/event` and not to `/state`, so where that may be the reason, only their state settles it.
+//!
+//! A server that has missed a redaction from before our join gives the event whole. So if a witness has old
+//! state stripped, another's copy is taken only once the history since then has shown no redaction.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,10 +14,10 @@ use std::{
 
 use ruma::{OwnedEventId, OwnedServerName};
 use tokio::time::{self, Instant};
-use wade_graph::{Event, EventIndex, Graph, Prefix};
+use wade_graph::{Event, EventIndex, Graph, Prefix, Verified};
 use wade_keys::Route;
 use wade_protocol::Extension;
-use wade_rooms::{ContentSearch, MAX_MODERATORS, Room, Rooms, Status, View};
+use wade_rooms::{ContentSearch, HistorySince, MAX_MODERATORS, Room, Rooms, Status, View};
 use wade_tasks::{Backoff, spawn_worker};
 
 use super::{Copies, PeerClient, PeerClients, Question};
@@ -36,6 +39,10 @@ struct Sought {
     proof: Proof,
     /// Its own server, if [that one's word settles it](is_settled_by_its_author).
     decider: Option<OwnedServerName>,
+    /// Whether we would know of its redaction. What the rules read is taken whole in any case.
+    history: HistorySince,
+    /// Those of the holders whose stripped copy counts against another's whole one.
+    witnesses: BTreeSet<OwnedServerName>,
 }
 
 /// What shows that a server has no more than a stripped copy.
@@ -78,8 +85,10 @@ impl PeerClients {
                     || now.is_comparable() && !before.is_comparable()
                     || awaits_a_child && now.heads != before.heads
             };
-            if time::timeout(pause, room.until(has_news)).await.is_ok() {
-                pause = Duration::ZERO;
+            tokio::select! {
+                _ = room.until(has_news) => pause = Duration::ZERO,
+                () = until_a_dispute_ends(&room) => {}
+                () = time::sleep(pause) => {}
             }
         }
     }
@@ -97,6 +106,7 @@ impl PeerClients {
             BTreeMap::from_iter(listed.into_iter().map(|it| (it, ContentSearch::Over)));
         let (servers, mut downloading) =
             (BTreeSet::from_iter(sought.iter().flat_map(|it| it.holders.clone())), Duration::ZERO);
+        let mut whole = BTreeMap::new();
         let (is_member, mut loaded) = (room.status().is_comparable(), BTreeMap::new());
         // Each event's decider is asked before the others.
         let turns =
@@ -110,15 +120,20 @@ impl PeerClients {
                 if is_first != (it.decider.as_ref() == Some(&server))
                     || !it.holders.contains(&server)
                     || heard.contains(&(index, server.clone()))
+                    || whole.contains_key(&index) && !it.witnesses.contains(&server)
                 {
                     continue;
                 }
                 match source.seek_whole(it, loaded, &mut downloading).await {
-                    Ok(()) if it.proof == Proof::NoneYet => {}
-                    Ok(()) if is_first || is_large && it.proof != Proof::Event => {
+                    Ok(Some(copy)) => _ = whole.insert(index, copy),
+                    Ok(None) if it.proof == Proof::NoneYet => {}
+                    Ok(None) if whole.contains_key(&index) => {
+                        _ = heard.insert((index, server.clone()))
+                    }
+                    Ok(None) if is_first || is_large && it.proof != Proof::Event => {
                         heard.extend(it.holders.iter().map(|holder| (index, holder.clone())));
                     }
-                    Ok(()) => _ = heard.insert((index, server.clone())),
+                    Ok(None) => _ = heard.insert((index, server.clone())),
                     Err(why) if it.proof == Proof::Event && is_not_found(&why) => {}
                     Err(why) => {
                         tracing::debug!(room = %room.id(), "no content for the state yet: {why}");
@@ -127,12 +142,18 @@ impl PeerClients {
                 }
             }
         }
-        for Sought { event, holders, .. } in &sought {
-            if holders.is_empty()
-                || holders.iter().any(|it| !heard.contains(&(event.index, it.clone())))
-            {
-                searches.insert(event.index, ContentSearch::Unfinished);
-            }
+        for Sought { event, holders, history, witnesses, .. } in &sought {
+            let is_heard = |it: &OwnedServerName| heard.contains(&(event.index, it.clone()));
+            let search = match whole.remove(&event.index) {
+                Some(copy) if !witnesses.iter().any(is_heard) => {
+                    room.store_outliers(copy).await?;
+                    ContentSearch::Unfinished
+                }
+                Some(_) if *history == HistorySince::Awaited => ContentSearch::Disputed,
+                None if !holders.is_empty() && holders.iter().all(is_heard) => ContentSearch::Over,
+                _ => ContentSearch::Unfinished,
+            };
+            searches.insert(event.index, search);
         }
         room.record_content_searches(searches.into_iter().collect()).await?;
         time::sleep(REST * downloading).await;
@@ -141,22 +162,27 @@ impl PeerClients {
 }
 
 impl PeerClient {
-    /// Gives the room the whole event, if this server has it. Its states before the `loaded` events are stored.
+    /// Gives the room the whole event if this server has it, or the caller if it may have been redacted.
+    /// The server's states before the `loaded` events are stored.
     async fn seek_whole(
         &self,
-        Sought { event, proof, .. }: &Sought,
+        Sought { event, proof, history, .. }: &Sought,
         loaded: &mut BTreeSet<OwnedEventId>,
         downloading: &mut Duration,
-    ) -> Result<()> {
+    ) -> Result<Option<Vec<Verified>>> {
         let id = event.id().to_owned();
         if matches!(proof, Proof::StateBefore(at) if loaded.contains(at))
             || self.room.read(move |view| view.has_intact(&id)).await?
         {
-            return Ok(());
+            return Ok(None);
         }
         match self.ask_only(Question::Event(event.id().into(), Copies::Intact)).await {
             Ok(answer) if !answer.events.is_empty() => {
-                return Ok(self.room.store_outliers(answer.events).await.map(drop)?);
+                if *history != HistorySince::Fetched {
+                    return Ok(Some(answer.events));
+                }
+                self.room.store_outliers(answer.events).await?;
+                return Ok(None);
             }
             Err(why) if !is_not_found(&why) || *proof == Proof::Event => return Err(why),
             _ => {}
@@ -167,7 +193,29 @@ impl PeerClient {
             *downloading += began.elapsed();
             loaded.insert(at.clone());
         }
-        Ok(())
+        Ok(None)
+    }
+}
+
+/// Backfill fetches the history that settles it.
+async fn until_a_dispute_ends(room: &Room) {
+    let disputed = |status: &Status| {
+        let all = status.stripped.iter().filter(|(_, it)| **it == ContentSearch::Disputed);
+        Vec::from_iter(all.map(|(&event, _)| event))
+    };
+    let has_ended = move |view: &View| -> wade_rooms::Result<_> {
+        for event in disputed(view.status()) {
+            if view.history_since(event)? != HistorySince::Awaited
+                || view.shown(view.event(event)?)?.redacted_because.is_some()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    };
+    room.until(|status| !disputed(status).is_empty()).await;
+    while !room.read(has_ended).await.unwrap_or(false) {
+        time::sleep(ROUNDS.first).await;
     }
 }
 
@@ -181,6 +229,7 @@ fn plan(view: &View) -> Result<(Vec<EventIndex>, Vec<Sought>, bool)> {
     let may_be_asked = |it: &OwnedServerName| it != us && destinations.contains(it);
     let named = view.status().via.iter().cloned().chain(view.moderators_servers(MAX_MODERATORS)?);
     let mut witnesses = BTreeSet::from_iter(named.filter(may_be_asked));
+    let named = witnesses.clone();
     let others = destinations.servers().filter(|it| !witnesses.contains(*it)).cloned();
     witnesses.extend(Vec::from_iter(others.take(FEWEST_ASKED.saturating_sub(witnesses.len()))));
 
@@ -203,8 +252,11 @@ fn plan(view: &View) -> Result<(Vec<EventIndex>, Vec<Sought>, bool)> {
         holders.extend(event.author().map(ToOwned::to_owned).filter(may_be_asked));
         let proof = if may_be_hidden { state_with(view, &event)? } else { Proof::Event };
         let author = event.author().map(ToOwned::to_owned);
-        let decider = if is_settled_by_its_author(view, &event)? { author } else { None };
-        sought.push(Sought { event, holders, proof, decider });
+        let (decider, history) = match is_settled_by_its_author(view, &event)? {
+            true => (author, view.history_since(index)?),
+            false => (None, HistorySince::Fetched),
+        };
+        sought.push(Sought { event, holders, proof, decider, history, witnesses: named.clone() });
     }
     let is_large = state.known().tally(view, Prefix::ALL)?.entries > LARGE_STATE;
     Ok((stripped.keys().copied().collect(), sought, is_large))

@@ -44,7 +44,7 @@ pub use self::{
     heads::compare::{HeadStatus, LaggingPeer, Missed},
     history::{GapReach, HistoryPage, Order, Scroll},
     made_up::MadeUp,
-    readers::Absence,
+    readers::{Absence, HistorySince},
     redaction::Shown,
     told_states::{
         arbiters::StateBehindGap,

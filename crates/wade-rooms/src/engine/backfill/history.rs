@@ -345,8 +345,8 @@ impl Engine {
     pub(crate) fn to_backfill(&self) -> Vec<u32> {
         let needs_more = |(&participation, GapRecords { gap, .. }): (&u32, &GapRecords)| {
             let is_owed = !self.horizon.closes_gap(participation)
-                && gap.is_shallow()
-                && gap.ancestry.needs_more(&gap.frontier);
+                && (gap.is_shallow() && gap.ancestry.needs_more(&gap.frontier)
+                    || self.stripped.has_a_dispute() && !gap.frontier.is_empty());
             is_owed.then_some(participation)
         };
         self.gaps.each.iter().rev().filter_map(needs_more).collect()

@@ -49,6 +49,10 @@ impl StrippedState {
         Arc::clone(&self.sought)
     }
 
+    pub(crate) fn has_a_dispute(&self) -> bool {
+        self.sought.values().any(|search| *search == ContentSearch::Disputed)
+    }
+
     pub(crate) fn skip_scan(&mut self) {
         *self.scanned = ALL_SCANNED;
     }

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use ruma::UserId;
 use serde::{Deserialize, Serialize};
-use wade_graph::{Membership, Slot};
+use wade_graph::{EventIndex, Membership, Slot};
 use wade_store::{Batch, rooms::LogIndex};
 
 use crate::{Result, Room, View};
@@ -20,6 +20,14 @@ pub struct Absence {
     pub participation: u32,
     /// The earlier rows that are kept from one user meanwhile.
     pub withheld: Range<LogIndex>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HistorySince {
+    Fetched,
+    Awaited,
+    /// Some of it has expired, or no server gives it.
+    Lost,
 }
 
 /// The participation in which no server would give the rest of an absence.
@@ -56,6 +64,23 @@ impl View {
         Ok(!self.has_given_up(participation)? || !self.is_joined(user)?)
     }
 
+    /// Whether we have the history since `event`, and so any redaction of it.
+    pub fn history_since(&self, event: EventIndex) -> Result<HistorySince> {
+        let (row, mut since) = (self.meta(event)?.log_index, HistorySince::Fetched);
+        for participation in 1..=self.status.log_end.participation() {
+            if row >= Some(LogIndex::floor_of(participation)) {
+                continue;
+            } else if self.gap(participation)?.is_some() && !self.has_given_up(participation)? {
+                return Ok(HistorySince::Awaited);
+            } else if self.gap(participation)?.is_some()
+                || self.status.horizon.closes_gap(participation)
+            {
+                since = HistorySince::Lost;
+            }
+        }
+        Ok(since)
+    }
+
     fn has_given_up(&self, participation: u32) -> Result<bool> {
         let given_up = self.store().room_field(self.number(), &given_up_field(participation))?;
         Ok(given_up.is_some_and(|GivenUp::V1(then)| then == self.status.log_end.participation()))
@@ -86,7 +111,7 @@ impl View {
 impl Room {
     /// Records that no server gives the rest of the history before `participation`.
     pub async fn give_up_absence(&self, participation: u32) -> Result<()> {
-        if participation > 1 && !self.read(move |view| view.has_given_up(participation)).await? {
+        if !self.read(move |view| view.has_given_up(participation)).await? {
             let (cache, mut batch) = (self.cache(), Batch::default());
             let now = GivenUp::V1(self.status().log_end.participation());
             batch.set_room_field(cache.number, &given_up_field(participation), &now);

@@ -13,7 +13,7 @@ mod stays;
 mod untold;
 mod users;
 
-pub use self::absences::Absence;
+pub use self::absences::{Absence, HistorySince};
 pub(super) use self::{
     basis::Basis,
     servers::{Share, is_about},

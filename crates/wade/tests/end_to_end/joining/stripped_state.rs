@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use ruma::api::federation::event::get_event;
-use serde_json::json;
-use tokio::time::timeout;
+use serde_json::{Value, json};
+use tokio::time::sleep;
 
-use super::{converge, promote, public_room};
+use super::{converge, promote, public_room, scroll_back};
 use crate::harness::{Puppet, Speaks, User, World, escape, eventually};
 
 const ACL: &str = "m.room.server_acl";
@@ -68,9 +68,8 @@ async fn our_users_cannot_redact_the_server_acl() {
 }
 
 /// Cleo's server set the topic, and is cut off from the hub before Ada redacts it. Bob's server gets no
-/// history, as if the redaction lay too far back.
+/// history at first, as if the redaction lay far back.
 #[tokio::test]
-#[should_panic(expected = "known issue: a newcomer fetches a redacted topic back")]
 async fn a_newcomer_shows_no_redacted_topic_though_its_own_server_has_missed_the_redaction() {
     let world = World::new();
     let ((hub, hubs_gate), (author, authors_gate), (home, homes_gate)) =
@@ -89,7 +88,8 @@ async fn a_newcomer_shows_no_redacted_topic_though_its_own_server_has_missed_the
     homes_gate.shut_out(author.name());
     authors_gate.shut_out(hub.name());
     authors_gate.forbid(&["/v1/send/", "riverbend"]);
-    hubs_gate.forbid(&["/backfill/", "/get_missing_events/"]);
+    hubs_gate.hold("/backfill/");
+    hubs_gate.forbid(&["/get_missing_events/"]);
     assert_eq!(redact(&ada, &room, &topic).await, 200);
     for _ in 0..40 {
         ada.say(&room, "More").await;
@@ -97,9 +97,51 @@ async fn a_newcomer_shows_no_redacted_topic_though_its_own_server_has_missed_the
 
     bob.join(&room, hub.name()).await;
 
-    let is_back = async || bob.content(&room, "m.room.topic").await.body.get("topic").map(drop);
-    let shown = timeout(Duration::from_mins(1), eventually("it is back", is_back)).await;
-    assert!(shown.is_err(), "known issue: a newcomer fetches a redacted topic back");
+    authors_gate.is_asked(&topic[1..]).await;
+    for _ in 0..100 {
+        assert_eq!(bob.content(&room, "m.room.topic").await.ok(), json!({}));
+        assert!(is_interim(&bob, &room).await);
+        sleep(Duration::from_millis(25)).await;
+    }
+    hubs_gate.release();
+    scroll_back(&bob, &room).await;
+    eventually("history has told", async || (!is_interim(&bob, &room).await).then_some(())).await;
+    assert_eq!(bob.content(&room, "m.room.topic").await.ok(), json!({}));
+}
+
+#[tokio::test]
+async fn a_topic_that_only_a_witness_has_blanked_is_shown_once_history_has_no_redaction() {
+    let world = World::new();
+    let ((hub, gate), author, home) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.wade(), world.wade());
+    let ((ada, room), cleo, bob) =
+        tokio::join!(public_room(&hub), author.user("cleo"), home.user("bob"));
+    promote(&ada, &room, &cleo.id).await;
+    cleo.join(&room, hub.name()).await;
+    converge(&cleo, &ada, &room).await;
+    ada.sees(&room, &cleo.set_topic(&room, "Soldering").await).await;
+    for _ in 0..40 {
+        ada.say(&room, "More").await;
+    }
+    gate.falsify("/_matrix/federation/", |answer| {
+        let lists = answer.as_object_mut().into_iter().flat_map(|it| it.values_mut());
+        let events = lists.filter_map(Value::as_array_mut).flatten();
+        events.filter(|it| it["type"] == "m.room.topic").for_each(|it| it["content"] = json!({}));
+    });
+
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    scroll_back(&bob, &room).await;
+
+    eventually("it is shown, and final", async || {
+        let is_whole = bob.content(&room, "m.room.topic").await.ok()["topic"] == "Soldering";
+        (is_whole && !is_interim(&bob, &room).await).then_some(())
+    })
+    .await;
+}
+
+async fn is_interim(user: &User, room: &str) -> bool {
+    user.sync(None).await["rooms"]["join"][room]["org.riverbendcommons.interim_state"] == true
 }
 
 #[tokio::test]
