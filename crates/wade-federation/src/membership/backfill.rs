@@ -181,7 +181,7 @@ impl Remote {
         Ok(match !has_moved && progress().await? == Some((before, floor)) {
             false => Backfill::Grown,
             true if self.stuck.is_lost(&(room.id().to_owned(), before)) => {
-                room.give_up_absence(participation).await?;
+                room.read(move |view| view.give_up_history(participation)).await?;
                 Backfill::Lost
             }
             true => Backfill::NotYet,

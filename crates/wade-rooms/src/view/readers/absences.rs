@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use wade_graph::{EventIndex, Membership, Slot};
 use wade_store::{Batch, rooms::LogIndex};
 
-use crate::{Result, Room, View};
+use crate::{Result, View};
 
 /// How many of a user's member events are followed back to find their last stay before an absence.
 const MAX_STEPS: usize = 256;
@@ -106,16 +106,14 @@ impl View {
         }
         Ok(left.max(stayed_until).unwrap_or(LogIndex::MIN))
     }
-}
 
-impl Room {
     /// Records that no server gives the rest of the history before `participation`.
-    pub async fn give_up_absence(&self, participation: u32) -> Result<()> {
-        if !self.read(move |view| view.has_given_up(participation)).await? {
-            let (cache, mut batch) = (self.cache(), Batch::default());
-            let now = GivenUp::V1(self.status().log_end.participation());
-            batch.set_room_field(cache.number, &given_up_field(participation), &now);
-            cache.store.commit(batch).await?;
+    pub fn give_up_history(&self, participation: u32) -> Result<()> {
+        if !self.has_given_up(participation)? {
+            let (now, mut batch) =
+                (GivenUp::V1(self.status.log_end.participation()), Batch::default());
+            batch.set_room_field(self.number(), &given_up_field(participation), &now);
+            self.store().commit_blocking(batch)?;
         }
         Ok(())
     }

@@ -97,7 +97,9 @@ async fn a_newcomer_shows_no_redacted_topic_though_its_own_server_has_missed_the
 
     bob.join(&room, hub.name()).await;
 
-    authors_gate.is_asked(&topic[1..]).await;
+    // The first request was the puppet's.
+    let asked = || authors_gate.requests().iter().filter(|it| it.contains(&topic[1..])).count();
+    eventually("the author is asked", async || (asked() > 1).then_some(())).await;
     for _ in 0..100 {
         assert_eq!(bob.content(&room, "m.room.topic").await.ok(), json!({}));
         assert!(is_interim(&bob, &room).await);

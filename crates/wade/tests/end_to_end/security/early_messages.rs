@@ -1,9 +1,10 @@
 //! A member can have its messages shown early, and pending for good, by citing invented parents.
 
-use serde_json::{Value, json};
+use futures_util::future::join_all;
+use serde_json::json;
 
 use super::attacker::{Member, Signed, event, invented_id, push};
-use crate::harness::{PolicyServer, Victim};
+use crate::harness::{PolicyServer, Victim, in_time, texts};
 
 /// Nothing is shown early while all that waits is from one server, so each attacker has an accomplice.
 async fn push_orphan(victim: &Victim, by: &Member, body: &str) -> Signed {
@@ -67,15 +68,26 @@ async fn a_sync_has_every_early_message_while_another_users_removal_is_pending()
     let (mut last, _) = push_orphan(&victim, &accomplice, "Hello").await;
     ada.sees(room, &last).await;
 
-    let mut following = ada.following(ada.token_now().await);
-    for n in 0..100 {
-        let message = accomplice.message(room, &[last], &n.to_string());
+    let since = ada.token_now().await;
+    let messages = Vec::from_iter((0..100).map(|n| {
+        let message = accomplice.message(room, &[last.clone()], &n.to_string());
         last = message.0.clone();
-        let has_it = |sync: &Value| sync.to_string().contains(&last);
-        let (_, pushed) = tokio::join!(
-            following.until(has_it),
-            push(&accomplice.server, server.name(), [message])
-        );
-        pushed.ok();
-    }
+        message
+    }));
+    let follow = async || {
+        let (mut following, mut shown) = (ada.following(since.clone()), Vec::new());
+        while !shown.contains(&last) {
+            let sync = following.next().await;
+            shown.extend(texts(&sync["rooms"]["join"][room]["timeline"]["events"], "/event_id"));
+        }
+        shown.len()
+    };
+    let speak = async {
+        for message in messages {
+            push(&accomplice.server, server.name(), [message]).await.ok();
+        }
+    };
+
+    let followed = in_time("all have followed", join_all((0..8).map(|_| follow())));
+    assert_eq!(tokio::join!(followed, speak).0, [100; 8]);
 }
