@@ -20,7 +20,6 @@
 //! An event's state comes from its parents, except at a *boundary event*: one from before our join,
 //! whose parents we do not follow. There a peer must supply the state.
 
-mod additions;
 mod ancestry;
 mod blocking;
 mod by_server;
@@ -29,6 +28,7 @@ mod copy;
 mod dating;
 mod destinations;
 mod disk_shares;
+mod disputes;
 mod engine;
 mod error;
 mod expiry;
@@ -82,10 +82,11 @@ pub use self::{
     ancestry::{Descent, long_walk::LongWalk},
     copy::{Difference, ListedState, RoomCopy},
     destinations::Destinations,
+    disputes::{Dispute, Disputes},
     engine::{
-        Arrival, Authenticity, Backfilled, Credence, Gap, Giver, History, JoinTemplate, KeySearch,
-        LostParents, MemberBatch, Members, Placement, Reception, Removal, SendCondition, Stop,
-        is_dummy,
+        Arrival, Authenticity, Backfilled, Claim, ClaimedLevels, Credence, Gap, Giver,
+        HeardOnLevels, History, JoinTemplate, KeySearch, LostParents, MemberBatch, Members,
+        Placement, Reception, Removal, Replay, Replayed, SendCondition, Stop, is_dummy,
     },
     error::{Error, PolicyRefusal, Result},
     expiry::Sweep,
@@ -107,11 +108,11 @@ pub use self::{
         Status, Tips, Unchecked,
     },
     tuning::{CROWD, SMALL_STATE},
-    unproven::Unproven,
+    unproven::{Unproven, is_own_membership_or_message},
     view::{
-        Absence, Access, CommonDescendant, Cut, Disclosed, Excerpt, GapReach, HeadStatus,
-        HistoryPage, HistorySince, Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp,
-        Missed, Order, Outgoing, Scroll, Shown, StateAccess, StateBehindGap, StateIds, View,
-        precheck::Precheck,
+        Absence, Access, CommonDescendant, Cut, Disclosed, DisputedPast, Excerpt, GapReach,
+        HeadStatus, HistoryPage, HistorySince, Lacking, LaggingPeer, Links, LogEntry,
+        MAX_MODERATORS, MadeUp, Missed, Order, Outgoing, Scroll, Shown, StateAccess,
+        StateBehindGap, StateIds, SynapseScroll, View, WalkBack, precheck::Precheck,
     },
 };

@@ -6,14 +6,14 @@ use anyhow::{Context, Result, ensure};
 use ruma::ServerName;
 use wade_graph::Identity;
 use wade_rooms::Rooms;
-use wade_store::{Batch, Store};
+use wade_store::{Batch, Precaution, Store};
 
 use crate::{
     damaged_log,
     data_dir::{IMPORTING_FILE, RESTORED_FILE, SIGNING_KEY_FILE, UNUSED_KEY_FILE},
     last_commit::LastCommit,
     ledger,
-    removals::Removals,
+    removals::{Removals, name_closed_rooms},
     secrets::{key_version, new_signing_key},
     storage::Storage,
 };
@@ -112,6 +112,7 @@ impl Home {
                         "{path} is older than the database, so rooms may have been lost"
                     );
                     store.note_restore(&mut batch);
+                    batch.set_precaution(Precaution::CloseRegistration, true);
                 }
                 store.commit(batch).await?;
             }
@@ -160,6 +161,7 @@ impl Home {
             lost = Some(removals.purge_again(store, &ledgers).await?);
             self.redo_lost_entries(&ledgers, media).await?;
         }
+        name_closed_rooms(store)?;
         // Only now, since they remember who is erased.
         let rooms = Rooms::open(store.clone(), identity.clone()).await;
         let rooms = rooms.with_context(|| storage.cannot_use())?;

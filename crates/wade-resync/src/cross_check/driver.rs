@@ -14,20 +14,23 @@ use futures_util::future::OptionFuture;
 use rand::seq::{IteratorRandom, SliceRandom};
 use ruma::OwnedServerName;
 use tokio::{
-    sync::{Notify, mpsc, watch},
+    sync::{Notify, mpsc, oneshot, watch},
     time,
 };
 use wade_graph::{EventIndex, Trust};
 use wade_keys::Witnesses;
 use wade_protocol::Extension;
 use wade_rooms::{Forgeries, MAX_MODERATORS, Result, Room, Unchecked, View};
-use wade_tasks::spawn_worker;
+use wade_tasks::{spawn, spawn_worker};
 
 use super::{
     MAX_DISPUTES,
     by_arbiter::Arbitration,
-    by_history, by_present,
+    by_history,
+    by_members::MembersWord,
+    by_present, claimed_levels,
     comparison::{Findings, Hearing, TIMEOUT, has_small_state},
+    disputes, first_hand_keys,
     machine::{Candidate, Effect, Machine, PLAIN_PEERS_WAIT, Role},
     roll_call::RollCall,
 };
@@ -40,7 +43,7 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 const CHECK_WHILE_OUT: Duration = Duration::from_hours(1);
 /// How long a room [awaits its witnesses](wade_rooms::Status::awaits_witnesses) at most. Some are
 /// dead for good, and must not keep it closed.
-const AWAIT_WITNESSES: Duration = Duration::from_mins(2);
+pub(super) const AWAIT_WITNESSES: Duration = Duration::from_mins(2);
 /// How long the witnesses have to themselves when somebody waits, before the history is tried too.
 const HEAD_START: Duration = Duration::from_millis(500);
 /// While each witness answers within this time there is no need for a [`RollCall`].
@@ -51,6 +54,7 @@ pub(super) struct Handle {
     news: Arc<Notify>,
     is_hurried: Arc<AtomicBool>,
     try_history: Arc<Notify>,
+    members: MembersWord,
     arbitration: Arc<Arbitration>,
     disputes: mpsc::Sender<OwnedServerName>,
 }
@@ -67,6 +71,16 @@ impl Handle {
         self.wake();
     }
 
+    pub(super) fn hear_members(&self, mut answer: oneshot::Sender<()>) {
+        let members = self.members.clone();
+        spawn(async move {
+            tokio::select! {
+                () = members.heard() => drop(answer.send(())),
+                () = answer.closed() => {}
+            }
+        });
+    }
+
     pub(super) fn dispute(&self, peer: OwnedServerName) {
         self.disputes.try_send(peer).ok();
         self.wake();
@@ -79,6 +93,7 @@ pub(super) struct Driver {
     peer_clients: PeerClients,
     machine: Machine,
     roll_call: RollCall,
+    members: MembersWord,
     arbitration: Arc<Arbitration>,
     forgeries: Forgeries,
     out_since: Option<Instant>,
@@ -98,7 +113,9 @@ impl Driver {
             try_history_in_a_hurry(room.clone(), peer_clients.clone(), try_history.clone());
         spawn_worker("history in a hurry", history);
         let arbitration = Arbitration::spawn(room.clone(), peer_clients.clone());
+        let members = MembersWord::spawn(room.clone(), peer_clients.clone());
         let handle = Handle {
+            members: members.clone(),
             news: news.clone(),
             is_hurried: is_hurried.clone(),
             try_history,
@@ -106,6 +123,9 @@ impl Driver {
             disputes: sender,
         };
         spawn_worker("await witnesses", limit_waits_for_witnesses(room.clone()));
+        spawn_worker("first-hand keys", first_hand_keys::seek(room.clone(), peer_clients.clone()));
+        spawn_worker("claimed levels", claimed_levels::follow(room.clone(), peer_clients.clone()));
+        disputes::spawn(room.clone(), peer_clients.clone());
         let (machine, roll_call, forgeries, out_since, later_servers) = Default::default();
         let mut driver = Self {
             us,
@@ -113,6 +133,7 @@ impl Driver {
             peer_clients,
             machine,
             roll_call,
+            members,
             arbitration,
             forgeries,
             out_since,
@@ -139,6 +160,7 @@ impl Driver {
             || self.out_since.is_some_and(|it| it.elapsed() > CHECK_WHILE_OUT)
         {
             self.roll_call = RollCall::default();
+            self.members.observe(None);
             self.news.notified().await;
             return Ok(());
         }
@@ -149,7 +171,7 @@ impl Driver {
         }
         self.machine.observe_suspects(&status.suspects);
         self.machine.observe(Instant::now(), &status.unchecked);
-        self.machine.observe_additions(|event| status.additions.has_any_at(event));
+        self.machine.observe_disputes(|event| status.disputes.has_any_at(event));
         while let Ok(server) = self.disputes.try_recv() {
             let known = candidates.iter().find(|known| known.server == server).cloned();
             let is_member = status.destinations.contains(&server);
@@ -166,6 +188,10 @@ impl Driver {
                 .for_each(|it| self.machine.dispute(it));
         }
 
+        let lacks_a_witness = self.machine.awaits_a_witness(&candidates)
+            && !self.machine.has_two_witnesses(&candidates);
+        self.members.observe(lacks_a_witness.then(|| status.log_end.participation()));
+
         let is_hurried = self.is_hurried.swap(false, Relaxed);
         if status.awaits_witnesses && self.has_heard_enough(&candidates).await? {
             // What they have corrected must count first, and may name further witnesses.
@@ -181,10 +207,6 @@ impl Driver {
         }
 
         let effect = self.machine.poll(Instant::now(), &candidates);
-        if effect == Effect::SettleByHistory {
-            let additions = &status.additions;
-            self.machine.hear_again(|event, server| additions.rests_on(event, server));
-        }
         let may_hold_up_a_witness = status.awaits_witnesses
             && matches!(&effect, Effect::Hear(it, _) | Effect::Settle(it) if it.role != Role::Vouched)
             && self.machine.next_witness(&candidates).is_some();
@@ -279,7 +301,7 @@ impl Driver {
                 }
                 self.machine.settled(Instant::now(), &peer, findings.corrected);
                 self.arbitration.dispute();
-                if findings.is_unresolved {
+                if findings.is_unresolved || findings.has_denied {
                     self.settle_by_history(candidates).await?;
                 }
                 return Ok(());
@@ -323,7 +345,7 @@ impl Driver {
             }
             let source = self.peer_clients.source(&self.room, server.clone());
             match by_present::hear(&source, &events, Trust::Vouched).await {
-                Ok(()) => {
+                Ok(_) => {
                     self.later_servers.insert(server.clone(), events);
                     break;
                 }

@@ -9,10 +9,13 @@ use wade_store::{
     rooms::{Display, HistoryIndex, LogIndex, LogRow},
 };
 
-use super::{LogEntry, View, visibility::MAX_PROFILE_CHANGES};
+use super::{LogEntry, SynapseScroll, View, visibility::MAX_PROFILE_CHANGES};
 use crate::{
     Gap, Result,
-    engine::{AfterGaps, OPEN_GAPS_FIELD, Unsettled, may_be_secret_below, unsettled_field},
+    engine::{
+        AfterGaps, OPEN_GAPS_FIELD, STALLED_GAPS_FIELD, Unsettled, may_be_secret_below,
+        unsettled_field,
+    },
 };
 
 /// Which rows a user is paging through, and in the order of what moment.
@@ -36,11 +39,13 @@ pub struct Order {
     pub newest: LogIndex,
     /// Where it stood, and in what order, each time that rows moved past it. It has had those rows.
     pub overtaken: [Option<(HistoryIndex, StreamPosition)>; 4],
+    /// What Synapse has given is left out, if the scroll began there.
+    pub synapse: Option<SynapseScroll>,
 }
 
 impl Order {
     pub fn new(as_of: StreamPosition) -> Self {
-        Self { as_of, newest: LogIndex::MAX, overtaken: [None; _] }
+        Self { as_of, newest: LogIndex::MAX, overtaken: [None; _], synapse: None }
     }
 }
 
@@ -110,7 +115,12 @@ impl View {
         }
         self.preload(shown.iter().map(|(_, row)| row.event))?;
         let entries = shown.into_iter().map(|(index, row)| Ok((index, self.entry(row)?)));
-        Ok(HistoryPage { entries: entries.collect::<Result<_>>()?, rest })
+        let mut entries = entries.collect::<Result<Vec<_>>>()?;
+        if let Some(synapse) = scroll.order.synapse.filter(|it| it.direction == direction) {
+            let imported = ..self.end_of_import()?;
+            entries.retain(|(_, it)| !(imported.contains(&it.log_index) && synapse.has_given(it)));
+        }
+        Ok(HistoryPage { entries, rest })
     }
 
     /// The order in which a user goes on who has come to `at`. It is the latest, even if rows have moved
@@ -151,10 +161,9 @@ impl View {
     /// The row from which history visibility keeps nothing from `user`.
     pub fn open_from(&self, user: &UserId) -> Result<LogIndex> {
         let state = self.status.state;
-        let member = state.known().event(self, Slot::member(user))?;
-        let Some(member) = member.filter(|it| it.membership() == Some(Membership::Join)) else {
+        if state.known_membership(self, user)? != Some(Membership::Join) {
             return Ok(LogIndex::MAX);
-        };
+        }
         let setting = state.event(self, StateEventType::RoomHistoryVisibility)?;
         if setting.is_none_or(|it| may_be_secret_below(&it) == 0)
             && self.status.restrictions.stricter_settings.is_empty()
@@ -162,10 +171,23 @@ impl View {
         {
             return Ok(LogIndex::MIN);
         }
-        let line = self.member_line(member, MAX_PROFILE_CHANGES)?;
-        let join = line.iter().take_while(|it| it.membership() == Some(Membership::Join)).last();
-        let row = join.map(|join| self.meta(join.index)).transpose()?.and_then(|it| it.log_index);
-        Ok(row.unwrap_or(LogIndex::MAX))
+        Ok(self.start_of_stay(user)?.unwrap_or(LogIndex::MAX))
+    }
+
+    /// Where `user` was last put out, if their earlier join counts again since. That ban or kick has been
+    /// overturned, and their clients were given nothing while it stood.
+    pub fn overturned_departure(&self, user: &UserId) -> Result<Option<LogIndex>> {
+        let departure = self.membership(user)?.and_then(|record| record.departure);
+        let Some(departure) = departure.map(|it| it.log_end) else { return Ok(None) };
+        Ok(self.start_of_stay(user)?.is_some_and(|join| join < departure).then_some(departure))
+    }
+
+    /// The row of the join since which `user` has been joined.
+    fn start_of_stay(&self, user: &UserId) -> Result<Option<LogIndex>> {
+        let member = self.status.state.known().event(self, Slot::member(user))?;
+        let line = member.map(|it| self.member_line(it, MAX_PROFILE_CHANGES)).transpose()?;
+        let stay = line.iter().flatten().take_while(|it| it.membership() == Some(Membership::Join));
+        Ok(stay.last().map(|join| self.meta(join.index)).transpose()?.and_then(|it| it.log_index))
     }
 
     /// How far back a page may go from `start` while `gap` is open.
@@ -256,13 +278,30 @@ impl View {
 
     /// The last place in `range` before which events are missing that are still being fetched.
     pub fn open_gap(&self, range: &Range<HistoryIndex>) -> Result<Option<HistoryIndex>> {
-        let rows = self.store().room_field::<AfterGaps>(self.number(), OPEN_GAPS_FIELD)?;
-        let mut last = None;
-        for row in rows.unwrap_or_default().into_keys() {
-            let at = self.history_index(row, StreamPosition(u64::MAX))?;
-            last = last.max(Some(at).filter(|&at| range.start < at && at <= range.end));
-        }
-        Ok(last)
+        let places = self.places_after_gaps(OPEN_GAPS_FIELD)?.into_iter();
+        Ok(places.filter(|&at| range.start < at && at <= range.end).max())
+    }
+
+    /// Whether events are missing in the `range` that a page of `rows` has covered. A gap is just before its
+    /// place, so a page that goes backwards may end there, and the next one passes it.
+    pub fn passes_a_gap(
+        &self,
+        range: &Range<HistoryIndex>,
+        rows: &Range<LogIndex>,
+        direction: Direction,
+    ) -> Result<bool> {
+        let is_passed = |at: &HistoryIndex| match direction {
+            Direction::Forward => range.contains(at),
+            Direction::Backward => range.start < *at && *at <= range.end,
+        };
+        let places = [OPEN_GAPS_FIELD, STALLED_GAPS_FIELD].map(|it| self.places_after_gaps(it));
+        let places = places.into_iter().collect::<Result<Vec<_>>>()?.concat();
+        Ok(places.iter().any(|at| rows.contains(&at.row) && is_passed(at)))
+    }
+
+    fn places_after_gaps(&self, field: &str) -> Result<Vec<HistoryIndex>> {
+        let rows = self.store().room_field::<AfterGaps>(self.number(), field)?.unwrap_or_default();
+        rows.into_keys().map(|row| self.history_index(row, StreamPosition(u64::MAX))).collect()
     }
 
     /// The first row that follows all the messages in `rows` which no timeline has, in the order of

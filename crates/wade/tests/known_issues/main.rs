@@ -134,17 +134,12 @@ fixed! { starting:
     a_certificate_with_latin_1_before_it_is_read,
 }
 
-known_issues! { imports:
-    a_scroll_through_a_fork_goes_on_after_an_import
-        => "the messages come so often",
-}
-
-known_issues! { lost_leaves:
-    a_user_whose_leave_was_lost_can_join_again_among_plain_peers
-        => "her new join gets 503",
+fixed! { imports:
+    a_scroll_through_a_fork_goes_on_after_an_import,
 }
 
 fixed! { restores:
+    a_user_whose_leave_was_lost_can_join_again_among_plain_peers,
     a_room_that_was_left_after_the_backup_stays_left_among_plain_peers,
 }
 
@@ -373,9 +368,8 @@ fixed! { moderation:
     leaving_a_room_after_a_restore_takes_out_who_joined_since,
 }
 
-known_issues! { untold_bans:
-    an_invite_ends_though_its_synapse_does_not_tell_of_the_ban
-        => "the invite is still shown",
+fixed! { untold_bans:
+    an_invite_ends_though_its_synapse_does_not_tell_of_the_ban,
 }
 
 fixed! { invites:

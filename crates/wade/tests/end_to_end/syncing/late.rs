@@ -270,6 +270,19 @@ async fn a_receipt_covers_the_late_messages_that_belong_before_it_though_they_co
 }
 
 #[tokio::test]
+async fn a_page_that_passes_missing_messages_is_flagged_until_they_have_come() {
+    let scene = Scene::new().await;
+    let path = format!("/rooms/{}/messages?dir=f&limit=100", scene.room);
+    let flag = async || scene.ada.get(&path).await.ok()["org.riverbendcommons.incomplete"].take();
+    assert_eq!(flag().await, true);
+
+    scene.deliver(0).await;
+    scene.deliver(1).await;
+
+    eventually("the page is whole", async || flag().await.is_null().then_some(())).await;
+}
+
+#[tokio::test]
 async fn a_late_message_does_not_put_the_devices_own_event_into_a_gap() {
     let scene = Scene::new().await;
     let Scene { room, ada, before, .. } = &scene;
