@@ -18,7 +18,7 @@ use tokio::time::{self, Instant};
 use wade_graph::{Body, EventHash, EventIndex, Graph, Prefix, Slot, Verified};
 use wade_keys::{Route, verify::usable};
 use wade_limits::{members, strangers};
-use wade_rooms::{Rooms, View};
+use wade_rooms::{HistorySince, Rooms, View};
 use wade_store::{Batch, Store, parked::Ticket};
 use wade_tasks::{Backoff, spawn_worker};
 
@@ -237,10 +237,15 @@ impl PeerClient {
             let is_withheld = !is_for_us
                 && !view.may_redact_what_we_hold(&event)?
                 && view.status().join_boundary.is_after(&event);
-            Ok(if is_fine || is_withheld {
+            let author_decides = is_settled_by_its_author(view, &event)?;
+            // A whole copy may only have missed its redaction. The search for stripped state weighs that.
+            let may_be_redacted = author_decides
+                && event.membership().is_none()
+                && view.history_since(event.index)? != HistorySince::Fetched;
+            Ok(if is_fine || is_withheld || may_be_redacted {
                 Err(is_fine || is_overdue)
             } else {
-                Ok((author, is_for_us, is_settled_by_its_author(view, &event)?, event))
+                Ok((author, is_for_us, author_decides, event))
             })
         };
         let (author, is_for_us, author_decides, event) = match self.room.read(unless_fine).await? {
