@@ -70,7 +70,11 @@ async fn a_sync_has_every_early_message_while_another_users_removal_is_pending()
 
     let since = ada.token_now().await;
     let messages = Vec::from_iter((0..100).map(|n| {
-        let message = accomplice.message(room, &[last.clone()], &n.to_string());
+        let fields = json!({
+            "auth_events": [accomplice.join, accomplice.rules[0]], "prev_events": [last],
+            "depth": 1001 + n, "content": { "body": n.to_string() },
+        });
+        let message = event(&accomplice.server, room, fields);
         last = message.0.clone();
         message
     }));
