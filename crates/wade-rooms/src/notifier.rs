@@ -21,6 +21,7 @@ pub(crate) struct Notifier {
     pub(crate) device_lists: DirtyRooms,
     pub(crate) backfills: DirtyRooms,
     pub(crate) join_confirmations: DirtyRooms,
+    pub(crate) rejoins: DirtyRooms,
     pub(crate) stripped_state: DirtyRooms,
     pub(crate) sticky_events: DirtyRooms,
 }
@@ -38,7 +39,10 @@ impl Notifier {
                 || !Arc::ptr_eq(&before.acl, &now.acl)
                 || now.destinations.changed_since(&before.destinations).next().is_some()
         });
-        if may_reach_others || before.is_some_and(|before| before.outbox_end != now.outbox_end) {
+        let may_send_more = |before: &Status| {
+            before.outbox_end != now.outbox_end || before.is_unwitnessed() != now.is_unwitnessed()
+        };
+        if may_reach_others || before.is_some_and(may_send_more) {
             self.deliveries.mark(room);
         }
         if may_reach_others {
@@ -61,6 +65,9 @@ impl Notifier {
         }
         if now.unconfirmed.is_some() && before.is_none_or(|b| b.unconfirmed != now.unconfirmed) {
             self.join_confirmations.mark(room);
+        }
+        if now.is_cut_off() && !before.is_some_and(Status::is_cut_off) {
+            self.rejoins.mark(room);
         }
         if !now.stripped.is_empty() && before.is_none_or(|before| before.stripped.is_empty()) {
             self.stripped_state.mark(room);

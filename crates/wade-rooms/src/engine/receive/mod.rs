@@ -1,11 +1,12 @@
 //! Taking in an event: storing it, authorizing it, and adding it to the graph.
 
+pub(super) mod absent_parents;
 pub(super) mod add_to_graph;
 pub(super) mod auth_substitutes;
 pub(super) mod authorize;
 mod below_join;
 pub(super) mod cascade;
-pub(super) mod claimed_levels;
+mod claimed_levels;
 mod doubtful_levels;
 pub(super) mod early_messages;
 mod early_order;

@@ -1,5 +1,7 @@
 //! A newcomer holds a message stripped, and a plain member that may read it asks for it.
 
+use std::collections::BTreeMap;
+
 use ruma::{
     OwnedEventId, OwnedRoomId,
     api::federation::{
@@ -9,8 +11,9 @@ use ruma::{
     uint,
 };
 use serde_json::json;
+use wade_graph::Verified;
 
-use super::{converge, has_membership, scroll_back};
+use super::{Pen, converge, has_membership, pdu, public_room, push, scroll_back};
 use crate::harness::{Puppet, World, eventually};
 
 #[tokio::test]
@@ -48,4 +51,58 @@ async fn a_plain_member_gets_a_newcomers_blank_copy_only_once_no_other_reader_is
     ada.leave(&room).await;
     has_membership(&bob, &room, &ada, "leave").await;
     assert_eq!(messages_by_each_route().await, [1; 3]);
+}
+
+/// The author has one message whole only after the hub's first search for its content, and the other never.
+#[tokio::test]
+async fn a_plain_member_gets_no_blank_copy_of_a_message_whose_content_is_still_sought() {
+    let world = World::new();
+    let (hub, author, plain) = tokio::join!(world.wade(), Puppet::new(&world), Puppet::new(&world));
+    let (ada, room) = public_room(&hub).await;
+    plain.join(&room, hub.name()).await;
+    let pen = Pen::of(&author, &hub, &ada, &room).await;
+    let parent = ada.say(&room, "Go on").await;
+    let ask = async |event: &Verified| {
+        plain.ask(hub.name(), get_event::v1::Request::new(event.id().to_owned())).await
+    };
+    let [sought, redacted] = ["Sought", "Redacted"].map(|text| pen.message(text, &parent));
+    let [sought_copy, redacted_copy] = [&sought, &redacted].map(|event| {
+        let mut copy = pdu(event);
+        copy["content"] = json!({});
+        copy
+    });
+    author.keep(redacted_copy.clone());
+    push(&author, &hub, &[sought_copy, redacted_copy]).await.ok();
+    let is_served = async || (ask(&redacted).await.status == 200).then_some(());
+    eventually("what nobody has whole is served", is_served).await;
+
+    author.keep(pdu(&sought));
+
+    let answer = ask(&sought).await;
+    let is_whole = answer.body["pdus"][0]["content"]["body"] == "Sought";
+    let is_put_off = answer.body["errcode"] == "ORG.MATRIX.MSC3895_UNABLE_DUE_TO_PARTIAL_STATE";
+    assert!(is_put_off || is_whole, "{}", answer.body);
+}
+
+#[tokio::test]
+async fn two_dummy_events_go_ahead_of_a_newcomers_first_message_if_history_is_hidden_from_it() {
+    for (visibility, dummies) in [("joined", 2), ("shared", 0)] {
+        let world = World::new();
+        let (hub, home, plain) = tokio::join!(world.wade(), world.wade(), Puppet::new(&world));
+        let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+        let setting = json!({ "history_visibility": visibility });
+        ada.set_state(&room, "m.room.history_visibility", setting).await;
+        plain.join(&room, hub.name()).await;
+        bob.join(&room, hub.name()).await;
+
+        for text in ["First", "Second"] {
+            bob.say(&room, text).await;
+        }
+
+        let pushed = plain.is_pushed(|event| event["content"]["body"] == "Second").await;
+        let bobs = pushed.iter().filter(|it| it["sender"] == bob.id && it["state_key"].is_null());
+        let by_depth = BTreeMap::from_iter(bobs.map(|it| (it["depth"].as_u64(), &it["type"])));
+        let expected = [vec!["org.matrix.dummy_event"; dummies], vec!["m.room.message"; 2]];
+        assert_eq!(Vec::from_iter(by_depth.into_values()), expected.concat());
+    }
 }

@@ -13,6 +13,7 @@ mod keys;
 mod leaving;
 mod left_out_branches;
 mod lies;
+mod lost_residents;
 mod lost_settings;
 mod missed_redactions;
 mod old_rooms;
@@ -30,6 +31,7 @@ mod transactions;
 mod unfinished;
 mod unverified;
 mod upheavals;
+mod withheld;
 
 use ruma::{
     MilliSecondsSinceUnixEpoch, TransactionId,
