@@ -11,6 +11,7 @@
 mod account_data;
 mod answer;
 mod ask;
+mod echoes;
 mod encryption;
 mod held_back;
 mod hidden_stay;
@@ -19,6 +20,7 @@ mod lost;
 mod outside;
 mod presence;
 mod receipts;
+mod recounts;
 mod redactions;
 mod required_state;
 mod response;

@@ -101,6 +101,8 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("synchronized_dates.sql"),
     include_str!("pushed_backlogs.sql"),
     include_str!("owed_presence.sql"),
+    include_str!("sliding_connections.sql"),
+    include_str!("uncovered_invites.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.
