@@ -63,8 +63,10 @@ async fn what_others_pass_on_from_a_denied_server_counts_in_the_state_and_is_not
 async fn a_room_in_which_a_denied_server_has_a_moderator_is_joined_and_turns_full() {
     let world = World::new();
     let (hostile, mut home) = (Server::new(&world).on_another_host(), Server::new(&world));
-    home.set("federation.denied_servers", ["localhost"]);
-    let (hub, home, hostile) = tokio::join!(world.wade(), home.started(), hostile.started());
+    let hub = world.wade().await;
+    // We do not ask a denied server for its key, so only a notary can give it.
+    home.set("federation.denied_servers", ["localhost"]).set("federation.notaries", [hub.name()]);
+    let (home, hostile) = tokio::join!(home.started(), hostile.started());
     let (bob, ada, eve) = tokio::join!(hub.user("bob"), home.user("ada"), hostile.user("eve"));
     let levels = json!({ "users": { &eve.id: 50 } });
     let room = bob
