@@ -37,15 +37,12 @@ pub(super) async fn check(
         } else if client.is_flagged(&world.path("state")).await? {
             if has_set_aside_a_change(record, server.host, state)? {
                 Limit::Contested.count(world);
-                flagged.insert(server.host);
             } else if is_deceived(world, server, now()) {
                 Limit::Disputed.count(world);
-                flagged.insert(server.host);
-            } else if has_dead_signer(world, record, state) {
-                Limit::SecondHandKey.count(world);
             } else {
                 bail!("converge: {} still flags the state after an hour", server.name);
             }
+            flagged.insert(server.host);
             continue;
         }
         let (other, theirs) = *first.get_or_insert((client, state));
@@ -75,21 +72,4 @@ pub(super) fn has_set_aside_a_change(
     let is_out = |origin| !record.has_user(state, origin, &["join"]);
     Ok(tips.any(|pdu| pdu.origin().is_some_and(is_out))
         && record.state_of_events_on(host)? != *state)
-}
-
-/// Whether `state` or its auth chain has an event of a dead server that is more than a user's own membership.
-fn has_dead_signer(world: &World, record: &Record, state: &NamedState) -> bool {
-    let (mut unvisited, mut seen) = (Vec::from_iter(state.values().copied()), BTreeSet::new());
-    while let Some(id) = unvisited.pop() {
-        let Some(pdu) = record.get(id).filter(|_| seen.insert(id)).map(|it| &it.pdu) else {
-            continue;
-        };
-        if pdu.membership().is_none_or(|(user, _)| user != pdu.sender)
-            && pdu.origin().is_some_and(|origin| world.servers[origin].is_destroyed())
-        {
-            return true;
-        }
-        unvisited.extend(&pdu.auth_events);
-    }
-    false
 }

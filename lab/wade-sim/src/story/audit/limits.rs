@@ -44,8 +44,6 @@ pub(super) enum Limit {
     Contested,
     /// A server flags its state, and a peer has lied to it.
     Disputed,
-    /// A server flags its state, in which a dead server has used power.
-    SecondHandKey,
 }
 
 impl Limit {
