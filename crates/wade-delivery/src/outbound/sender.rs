@@ -5,23 +5,27 @@ use std::{collections::HashMap, time::Duration};
 use bytes::Bytes;
 use http::Response;
 use parking_lot::Mutex;
-use ruma::{MilliSecondsSinceUnixEpoch, OwnedServerName, ServerName};
+use ruma::{OwnedServerName, ServerName};
 use serde_json::value::RawValue;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use wade_edus::{Bundle, EduQueue, MAX_EDUS};
 use wade_net::{Error, Transport};
 use wade_resync::cross_check::digests::Digests;
 use wade_rooms::{Disclosed, OutboxIndex, Result, Rooms};
-use wade_store::{Store, StreamPosition, receipts::Receipt};
+use wade_store::Store;
 
 use super::{
     link::{Batch, Outcome},
     links::Contents,
     load::Share,
+    machine::Input,
     stretches::Stretches,
     suspects::Caution,
 };
-use crate::transaction::{Transaction, says_busy};
+use crate::{
+    roster::Rosters,
+    transaction::{Transaction, says_busy},
+};
 
 const MAX_BYTES_IN_FLIGHT: usize = 128 << 20;
 /// A transaction this small costs less than its connection, and never waits for the memory that
@@ -34,19 +38,21 @@ const DEFERRAL: Duration = Duration::from_secs(1);
 /// A peer may hang on an EDU that was put aside, and all else that it is owed waits meanwhile.
 const EARLIER_EDU_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// So many events may overfill Synapse's queue for a room, which other servers share. See [`super::backlogs`].
+const SHORTEST_BACKLOG: u32 = 75;
+
 /// How many refused events, and how many EDUs, are tried in one go.
 const RETRIED_AT_ONCE: u32 = 32;
 
-/// A peer that has been away for longer is not sent a receipt any more.
-const RECEIPT_LIFETIME: Duration = Duration::from_hours(7 * 24);
-
 pub(super) struct Sender {
-    origin: OwnedServerName,
-    store: Store,
-    rooms: Rooms,
-    transport: Transport,
+    pub(super) origin: OwnedServerName,
+    pub(super) store: Store,
+    pub(super) rooms: Rooms,
+    pub(super) transport: Transport,
     digests: Digests,
-    edus: EduQueue,
+    rosters: Rosters,
+    pub(super) edus: EduQueue,
+    inputs: mpsc::Sender<Input>,
     pub(super) stretches: Stretches,
     bytes: Semaphore,
     /// For each peer whose last transaction of our events failed, the nonce to repeat it with.
@@ -65,12 +71,25 @@ impl Sender {
         store: Store,
         rooms: Rooms,
         transport: Transport,
-        digests: Digests,
+        (digests, rosters): (Digests, Rosters),
         edus: EduQueue,
+        inputs: mpsc::Sender<Input>,
     ) -> Self {
         let (stretches, bytes) = (Stretches::new(), Semaphore::new(MAX_BYTES_IN_FLIGHT));
         let nonces = Mutex::default();
-        Self { origin, store, rooms, transport, digests, edus, stretches, bytes, nonces }
+        Self {
+            origin,
+            store,
+            rooms,
+            transport,
+            digests,
+            rosters,
+            edus,
+            inputs,
+            stretches,
+            bytes,
+            nonces,
+        }
     }
 
     pub(super) async fn send(
@@ -140,41 +159,6 @@ impl Sender {
             }
         }
         Ok(retried)
-    }
-
-    /// Sends a transaction of the receipts that `peer` has been owed since `until` or before.
-    pub(super) async fn send_owed_receipts(
-        &self,
-        peer: &ServerName,
-        until: StreamPosition,
-    ) -> Result<Retried> {
-        let name = peer.to_owned();
-        let owed =
-            self.store.read(move |it| it.owed_receipts(&name, until, MAX_EDUS as u32)).await?;
-        let (due, void): (Vec<_>, Vec<_>) =
-            owed.into_iter().partition(|(_, receipt)| self.is_due(peer, receipt));
-        if due.is_empty() && void.is_empty() {
-            return Ok(Retried::NoneLeft);
-        }
-        self.edus.remove(peer, &Bundle::of_owed_receipts(&void)).await?;
-        let bundle = Bundle::of_owed_receipts(&due);
-        if !due.is_empty()
-            && Transaction::of_edus(&self.origin, &bundle)
-                .send(&self.transport, peer)
-                .await
-                .is_err()
-        {
-            return Ok(Retried::NoneTaken);
-        }
-        self.edus.remove(peer, &bundle).await?;
-        Ok(Retried::SomeTaken)
-    }
-
-    fn is_due(&self, peer: &ServerName, receipt: &Receipt) -> bool {
-        let age = u64::from(MilliSecondsSinceUnixEpoch::now().get()).saturating_sub(receipt.time);
-        let status = self.rooms.get(&receipt.room_id).map(|room| room.status());
-        Duration::from_millis(age) < RECEIPT_LIFETIME
-            && status.is_some_and(|it| it.destinations.contains(peer) && it.acl.allows(peer))
     }
 
     async fn send_earlier_edus(
@@ -263,7 +247,25 @@ impl Sender {
                 return Ok(outcome);
             }
         }
-        Ok(Outcome::Taken)
+        self.note_backlogs(peer, &batch).await.map(|()| Outcome::Taken)
+    }
+
+    /// Notes the backlogs of which a plain `peer` has just taken a part, before its cursors pass that.
+    async fn note_backlogs(&self, peer: &ServerName, batch: &Batch) -> Result<()> {
+        let mut change = wade_store::Batch::default();
+        for (id, range) in batch {
+            let Some(room) = self.rooms.get(id) else { continue };
+            let end = room.watch().borrow().outbox_end;
+            if end.0.saturating_sub(range.start.0) >= SHORTEST_BACKLOG
+                && !self.rosters.of(&room).wade.contains(peer)
+            {
+                change.note_pushed_backlog(id, peer, range.start..end);
+            }
+        }
+        if !change.is_empty() {
+            self.store.commit(change).await?;
+        }
+        Ok(())
     }
 
     /// Sends `count` events or EDUs. With `caution`, the peer has just taken an empty transaction.
@@ -310,11 +312,16 @@ impl Sender {
         self.bytes.acquire_many(bytes as u32).await.ok()
     }
 
-    async fn load(&self, peer: &ServerName, batch: Batch) -> Result<Vec<Disclosed>> {
+    pub(super) async fn load(&self, peer: &ServerName, batch: Batch) -> Result<Vec<Disclosed>> {
         let mut events = Vec::new();
         for (room, range) in batch {
             let Some(room) = self.rooms.get(&room) else { continue };
-            events.extend(self.stretches.for_peer(&room, range, peer).await?);
+            let (some, omission) = self.stretches.for_peer(&room, range, peer).await?;
+            if let Some(omission) = omission {
+                let withheld = Input::Withheld(room.id().to_owned(), peer.to_owned(), omission);
+                self.inputs.send(withheld).await.ok();
+            }
+            events.extend(some);
         }
         // We broadcast a peer's joins and leaves for it, and it has those already.
         events.retain(|event| event.sender().server_name() != peer);
