@@ -64,7 +64,7 @@ enum Finding {
     AllCount,
     /// A state that the test needs is being resolved in the background.
     Awaited,
-    HaveLost(Without),
+    HaveLost(Box<Without>),
 }
 
 impl Engine {
@@ -227,7 +227,7 @@ impl Engine {
                 return Ok(Finding::AllCount);
             }
         }
-        Ok(Finding::HaveLost(without))
+        Ok(Finding::HaveLost(without.into()))
     }
 
     fn resolve_without(&mut self, head: &Event, merge: Merge, pass: Pass) -> Result<Option<State>> {
