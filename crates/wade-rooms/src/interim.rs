@@ -17,6 +17,8 @@ pub enum Interim {
     Contested,
     /// A change of state is held up until an earlier state has been told or resolved.
     ChangeWaiting,
+    /// An event counts without a parent that we hold, and that may yet get a state.
+    UnplacedParent,
     /// Nobody serves an event that a witness lists.
     ForgoneEvent,
     /// A state event is held without its content, which is yet to be sought.
@@ -40,6 +42,7 @@ impl Status {
             (Interim::UncheckedAuthEvent, self.checks_auth_events),
             (Interim::Contested, self.is_contested),
             (Interim::ChangeWaiting, self.has_changes_waiting),
+            (Interim::UnplacedParent, self.has_unplaced_parent),
             (Interim::ForgoneEvent, !self.forgone.is_empty()),
             (Interim::StrippedEvent, self.awaits_content()),
             (Interim::AwaitedWitness, self.awaits_witnesses),

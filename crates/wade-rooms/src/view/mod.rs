@@ -49,7 +49,6 @@ pub use self::{
     made_up::MadeUp,
     redaction::Shown,
     told_states::{
-        arbiters::StateBehindGap,
         disputed_past::WalkBack,
         peer_state::{Lacking, StateIds},
         standing::MAX_MODERATORS,

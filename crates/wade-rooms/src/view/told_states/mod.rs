@@ -1,7 +1,6 @@
 //! Judging a state that a peer has told, against what we hold and what others tell.
 
 mod across_a_gap;
-pub(super) mod arbiters;
 mod denials;
 pub(super) mod disputed_past;
 mod doubtful_words;
@@ -12,4 +11,3 @@ mod moderators;
 pub(super) mod peer_state;
 pub(super) mod standing;
 pub(super) mod supplied;
-mod undone;
