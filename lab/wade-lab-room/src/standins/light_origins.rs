@@ -80,9 +80,9 @@ impl LightOrigins {
 
     /// Has `guest` stay with each host, and come back whenever it is sent away.
     pub(super) fn visit(&self, guest: &StandIn, room: &RoomId, client: &Arc<FederationClient>) {
-        for host in self.unread.keys().cloned() {
+        for host in self.unread.keys() {
             let uri = format!("/_matrix/federation/unstable/{EXTENSION}/{room}?role=guest");
-            let (caller, client) = (guest.caller.clone(), client.clone());
+            let (host, caller, client) = (host.clone(), guest.caller.clone(), client.clone());
             guest.tasks.spawn(async move {
                 loop {
                     // It fails until the host has started.

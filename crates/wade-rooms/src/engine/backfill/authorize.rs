@@ -60,7 +60,7 @@ pub(crate) struct BackfillAuth<'a> {
 
 impl BackfillAuth<'_> {
     /// The same, going by what an earlier `state` says of its past, and not by the state at our join.
-    pub(super) fn as_of(self, state: State) -> Self {
+    pub(super) fn with_state(self, state: State) -> Self {
         Self { lineage: Lineage::of(state, REACH), ..self }
     }
 

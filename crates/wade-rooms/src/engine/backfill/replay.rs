@@ -78,7 +78,7 @@ impl Engine {
         } else if replay.unplayed.is_empty() {
             return self.settle_by(replay, parties).map(ReplayTurn::Over);
         }
-        let mut auth = self.backfill_auth(self.log.participation(), &[])?.as_of(replay.base);
+        let mut auth = self.backfill_auth(self.log.participation(), &[])?.with_state(replay.base);
         auth.is_allowed = mem::take(&mut replay.is_allowed);
         let mut turn = ReplayTurn::Unfinished;
         for _ in 0..self.cache().tuning.backfill_reauth_rows {
