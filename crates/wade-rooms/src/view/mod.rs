@@ -47,6 +47,7 @@ pub use self::{
     history::{GapReach, HistoryPage, Order, Scroll},
     imported_scrolls::SynapseScroll,
     made_up::MadeUp,
+    readers::{Absence, HistorySince},
     redaction::Shown,
     told_states::{
         disputed_past::WalkBack,

@@ -30,6 +30,7 @@ const BY_ID: &[&str] = &[
     "DELETE FROM device_list_changes WHERE scope = ?1",
     "DELETE FROM early_invites WHERE room_id = ?1",
     "DELETE FROM held_invites WHERE room_id = ?1",
+    "DELETE FROM uncovered_invites WHERE room_id = ?1",
     "DELETE FROM unannounced_profiles WHERE room_id = ?1",
     "DELETE FROM former_aliases WHERE room_id = ?1",
     "DELETE FROM lost_slots WHERE room_id = ?1",

@@ -97,11 +97,6 @@ known_issues! { joins_lost_with_their_witness:
         => "Sam lacks the message under the lost join",
 }
 
-known_issues! { crossed_visits:
-    a_short_visit_shows_no_message_that_was_redacted_before_it
-        => "Carol first joined after the redaction",
-}
-
 fixed! { lost_targets:
     a_redaction_during_an_absence_is_applied_through_synapse,
     a_redacted_redaction_is_applied_after_an_outage,
@@ -273,6 +268,7 @@ fixed! { backdating:
 }
 
 fixed! { redacted_copies:
+    a_short_visit_shows_no_message_that_was_redacted_before_it,
     a_redaction_during_an_absence_is_applied_through_a_later_resident,
     a_redaction_that_first_came_stripped_reaches_clients,
     a_kicks_reason_is_not_taken_for_a_redactions_target,
@@ -396,6 +392,11 @@ fixed! { encryption:
 }
 
 fixed! { clients:
+    sliding_sync_repeats_no_event_after_a_restart,
+    an_expired_mention_is_not_counted,
+    num_live_counts_the_new_events_of_a_timeline,
+    the_gap_of_a_room_that_was_held_back_has_its_messages,
+    a_suspended_user_can_redact_by_send,
     a_lazy_client_learns_of_a_ban_that_has_expired,
     a_redacted_event_is_not_judged_by_its_content,
     a_redacted_invite_does_not_leave_a_newcomers_state_interim,
@@ -423,19 +424,6 @@ fixed! { clients:
     sliding_sync_gives_sticky_events_if_asked_later,
     a_new_login_under_an_old_device_id_loses_no_message,
     delayed_events_go_out_in_order_after_a_restart,
-}
-
-known_issues! { client_views:
-    the_gap_of_a_room_that_was_held_back_has_its_messages
-        => "the sync and its gap have 3 of 8 messages",
-    sliding_sync_repeats_no_event_after_a_restart
-        => "one connection was given a message 2 times",
-    num_live_counts_the_new_events_of_a_timeline
-        => "num_live is 2 for 1 new events; num_live is 1 for 3 new events",
-    a_suspended_user_can_redact_by_send
-        => "redacting his own message gives 403 M_USER_SUSPENDED",
-    an_expired_mention_is_not_counted
-        => "an expired mention counts (1, 1), and after a restart (0, 0)",
 }
 
 known_issues! { catching_up:
