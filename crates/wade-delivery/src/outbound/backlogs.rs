@@ -108,7 +108,9 @@ impl Backlogs {
             let next = OutboxIndex(at.0 + 1);
             for event in self.sender.load(peer, vec![(room.id().to_owned(), at..next)]).await? {
                 sighting = match progress.after_push == Some(at) {
-                    true if !self.push(peer, &[event.clone()]).await => Sighting::Unanswered,
+                    true if !self.push(peer, std::slice::from_ref(&event)).await => {
+                        Sighting::Unanswered
+                    }
                     _ => self.ask(peer, event.id()).await,
                 };
             }

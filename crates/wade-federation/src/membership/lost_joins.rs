@@ -60,6 +60,10 @@ impl Remote {
             let reason = [("reason".into(), REASON.into())].into();
             let leave = Draft::membership(&sender, user, Membership::Leave, reason);
             let leave = self.rooms.unheard_leave(room, leave, None).await?;
+            #[expect(
+                clippy::disallowed_methods,
+                reason = "it is for our own user, and for no peer"
+            )]
             let (user, room, pdu) = (user.clone(), room.clone(), leave.json().to_owned());
             let outside =
                 Outside { pdu, stripped_state: Vec::new(), declined_at: None, via: Vec::new() };
