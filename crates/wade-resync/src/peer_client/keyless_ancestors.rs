@@ -26,11 +26,9 @@ impl PeerClient {
             let may_be_passed =
                 seen.len() <= MOST_IN_A_TURN && !self.room.read(move |view| view.has(hash)).await?;
             let ancestor = if may_be_passed { self.keyless_like(event, &id).await } else { None };
-            match ancestor {
-                Some(ancestor) => {
-                    run.is_change |= ancestor.listed().is_some();
-                    unvisited.extend_from_slice(ancestor.claimed().prev_events());
-                }
+            // The room gives a change of state its own time, which a message has not had.
+            match ancestor.filter(|it| run.is_change || it.listed().is_none()) {
+                Some(ancestor) => unvisited.extend_from_slice(ancestor.claimed().prev_events()),
                 None => run.parents.push(id),
             }
         }
