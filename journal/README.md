@@ -25,6 +25,7 @@ is the machine's load average.
 - [The same store on PostgreSQL](two-databases.md)
 - [Which process may write](right-to-write.md)
 - [Expiry makes a server a later joiner](retention.md)
+- [A backlog does not expire until its plain peer has stored it](backlogs-under-retention.md)
 - [After an old or empty disk](lost-disks.md)
 - [Without its ledger, a restore ends all sessions and closes registration](a-restore-without-its-ledger.md)
 - [A purged room of an old SQLite file is closed, and lost removals are made again](closed-rooms.md)
@@ -86,12 +87,14 @@ is the machine's load average.
 - [A witness decides what turns on stripped levels](stripped-levels.md)
 - [What a peer's state may change](what-a-peers-state-may-change.md)
 - [A copy without its content](redacted-copies.md)
+- [Old events wait for our absence to be fetched](reading-across-an-absence.md)
 
 ## Delivery
 
 - [Why flooding, and not a tree](gossip.md)
 - [What a delivery costs, and why it had grown](what-a-delivery-costs.md)
 - [Wade servers share the work of reaching plain peers](delivery-to-plain-peers.md)
+- [What was withheld from a peer is still owed to it](what-was-withheld-is-still-owed.md)
 - [Servers compare heads, and repair](repair.md)
 - [A server that is behind must get cheaper for each event](falling-behind.md)
 - [A storm needs more delegates than six small witnesses](the-storm.md)
@@ -114,6 +117,7 @@ is the machine's load average.
 - [The index files mentions](old-mentions.md)
 - [A receipt of an unknown user is shown](receipts-under-partial-state.md)
 - [Sliding sync is a window on the same sync](sliding-sync.md)
+- [A device's own events stay out of gaps](own-events-in-gaps.md)
 - [Device lists across a partial join](device-lists.md)
 - [Files are streamed to a folder, and images are decoded one at a time](media.md)
 - [A login in progress lives in a cookie](single-sign-on.md)
@@ -132,6 +136,7 @@ is the machine's load average.
 
 ## Testing
 
+- [CI runs every test from one pool](ci.md)
 - [The lab](the-lab.md)
 - [The checker](the-checker.md)
 - [The simulator](the-simulator.md)

@@ -32,8 +32,14 @@ It is laxer in one way: a witness can list a dead server's own membership that f
 So it restores the earlier rules whole.
 
 A server does not know that another has named it as a notary, and it signs only for keys that it has from their owners. So every server now asks its rooms' servers whose keys it lacks or holds only for the past,
-five a second, and again each hour. Before, only large rooms were surveyed, and only once.
+five a second, and again after pauses that grow to an hour. Before, only large rooms were surveyed, and only once.
+
+## What we saw
+
+In `storm-small`, all twelve newcomers warned of power events under seven dead servers' keys. With a stand-in as notary none did, and no honest state was disputed in either run.
+Those were debug builds on an overloaded machine, so they say nothing of the time.
 
 ## The price
 
 Without a notary, a room that rests on a dead moderator stays flagged for good, and a server that dies before we have its key loses its last events here. Synapse would refuse such a room.
+The same goes for a server that the operator denies. A change of state that we drop after our join for want of a key is logged, and does not flag the state yet.

@@ -2,7 +2,7 @@
 //!
 //! Every reason is listed here, and clients are told only whether there is one.
 
-use crate::Status;
+use crate::{ContentSearch, Status};
 
 /// A reason to flag a room's state as interim.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +23,8 @@ pub enum Interim {
     ForgoneEvent,
     /// A state event is held without its content, which is yet to be sought.
     StrippedEvent,
+    /// Servers differ on whether an old state event has been redacted, and history is being fetched to tell.
+    DisputedRedaction,
     /// Some witness has yet to be heard on the state at our join.
     AwaitedWitness,
     /// A witness differs from us on a told state.
@@ -45,6 +47,10 @@ impl Status {
             (Interim::UnplacedParent, self.has_unplaced_parent),
             (Interim::ForgoneEvent, !self.forgone.is_empty()),
             (Interim::StrippedEvent, self.awaits_content()),
+            (
+                Interim::DisputedRedaction,
+                self.stripped.values().any(|it| *it == ContentSearch::Disputed),
+            ),
             (Interim::AwaitedWitness, self.awaits_witnesses),
             (Interim::Disputed, !self.disputes.is_empty()),
             (Interim::UnprovenPower, self.unproven_power().next().is_some()),

@@ -23,7 +23,7 @@ use wade_rooms::{
 use wade_store::{Moment, Store};
 
 use super::{
-    StateWait,
+    StateWait, absences,
     excerpts::{self, Resumed, Side},
     no_such_event, not_in_room, require_access,
 };
@@ -50,6 +50,7 @@ pub(crate) async fn event(
     request: event::Request,
 ) -> Result<Json<ClientEvent>> {
     let room = rooms.caught_up(&request.room_id).await.ok_or_else(no_such_event)?;
+    absences::fetch_over_event(&remote, &room, &session, &request.event_id).await?;
     indexer.catch_up(&room).await;
     let read = || {
         let (session, id) = (session.clone(), request.event_id.clone());
@@ -120,7 +121,8 @@ pub(crate) async fn messages(
     let (start, end) = (Since::parse(start, &store)?, Token::parse(end, &store)?);
     let room =
         state_wait.find_for_reader((&rooms, &remote), &request.room_id, &session.user_id).await?;
-    let start = room.read(move |view| start.map(|it| it.in_room(view)).transpose()).await?;
+    let user = session.user_id.clone();
+    let start = room.read(move |view| start.map(|it| it.in_room(view, &user)).transpose()).await?;
     let (mut from, to) = if direction == Direction::Forward { (start, end) } else { (end, start) };
     if let Some(Token::Excerpt(number, _)) = from {
         require_access(&room, &session).await?;

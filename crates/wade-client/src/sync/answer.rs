@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use ruma::{RoomId, UserId, api::client::filter::RoomEventFilter};
 use wade_account_data::IgnoredUsers;
 use wade_encryption::PartialRooms;
-use wade_graph::Membership;
 use wade_poll::{Snapshot, UserRoom};
 use wade_rooms::Result;
 use wade_store::{
@@ -20,6 +19,7 @@ use super::{
     held_back,
     presence::PresenceUpdate,
     receipts::{self, ReceiptsUpdate},
+    recounts,
     response::{BasicEvent, Events, Extras, Preview, Response, Sections},
     sent_members::SentMembers,
     typing,
@@ -111,13 +111,16 @@ type Updates<'a> = Vec<(&'a RoomId, RoomUpdate)>;
 
 impl<'a> Answer<'a> {
     /// The rooms about which there may be something to say.
-    fn rooms_to_visit(&self) -> Vec<&'a UserRoom> {
+    fn rooms_to_visit(&self, recounted: &BTreeSet<&RoomId>) -> Vec<&'a UserRoom> {
         let Self { ask, snapshot: Snapshot { rooms, changed, .. }, .. } = *self;
         let mut ids = BTreeSet::from_iter(changed.rooms.keys());
         ids.extend(self.account_data.rooms().chain(self.receipts.rooms()));
         if self.account_data.changes_counts() {
             ids.extend(rooms.by_id.iter().filter(|(_, room)| room.is_joined()).map(|(id, _)| id));
         }
+        ids.extend(
+            recounted.iter().filter_map(|&id| rooms.by_id.get(id)).map(|it| &it.record.room_id),
+        );
         let owed_after = ask.unsent.memberships_after;
         let are_all_due =
             ask.full_state || ask.has_turned_lazy() || ask.held_back_by_synapse_after().is_some();
@@ -125,9 +128,6 @@ impl<'a> Answer<'a> {
             let since = owed_after.or(ask.position());
             let is_due = |room: &UserRoom| are_all_due || has_moved(&room.record, since);
             ids.extend(rooms.by_id.iter().filter(|(_, room)| is_due(room)).map(|(id, _)| id));
-        }
-        if self.account_data.may_reveal_invites() {
-            ids.extend(rooms.by_id.iter().filter(|(_, room)| is_invite(room)).map(|(id, _)| id));
         }
         let (only, not) = (ask.filter.room.rooms.as_deref(), &ask.filter.room.not_rooms);
         let allowed = ids.into_iter().filter(|id| allows_room(only, not, id));
@@ -155,14 +155,17 @@ impl<'a> Answer<'a> {
     }
 
     fn updates(&self, sent: &mut SentMembers) -> Result<Updates<'a>> {
-        let rooms = self.rooms_to_visit();
-        let recounted = self.recounted(&rooms)?;
+        let (notifications, Ask { session, since, .. }) = (&self.sources.notifications, self.ask);
+        let mut recounted =
+            recounts::rooms(notifications, self.snapshot, &session.user_id, *since)?;
+        let rooms = self.rooms_to_visit(&recounted);
+        recounted.extend(self.recounted(&rooms)?);
         let visit = |room: &'a UserRoom| -> Result<_> {
             let id = &*room.record.room_id;
             let (now, mut sent) = (self.snapshot.now, sent.in_room(id));
             let Some(ask) = self.ask.about(room, now)? else { return Ok(None) };
             let mut ask = held_back::resume(ask, room)?;
-            if is_invite(room) && self.account_data.may_reveal_invites() {
+            if self.account_data.uncovers(room) {
                 ask.to_mut().full_state = true;
             }
             let is_behind = ask.is_lost() || ask.position() != self.ask.position();
@@ -265,10 +268,6 @@ impl<'a> Answer<'a> {
         }
         Ok(sections)
     }
-}
-
-fn is_invite(room: &UserRoom) -> bool {
-    room.record.membership == Membership::Invite
 }
 
 fn filtered_in(

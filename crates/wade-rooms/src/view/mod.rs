@@ -8,6 +8,7 @@ mod excerpts;
 mod heads;
 mod history;
 mod imported_scrolls;
+mod join_parents;
 mod join_state;
 mod latest_rows;
 mod lost_settings;
@@ -38,7 +39,7 @@ use wade_store::{
     },
 };
 
-pub(crate) use self::told_states::{disputed_past::depth_to_decide, peer_state::Reconciled};
+pub(crate) use self::told_states::peer_state::Reconciled;
 pub use self::{
     disclosure::{Access, Disclosed, Outgoing, StateAccess},
     excerpts::{Cut, Excerpt, Links},
@@ -46,9 +47,10 @@ pub use self::{
     history::{GapReach, HistoryPage, Order, Scroll},
     imported_scrolls::SynapseScroll,
     made_up::MadeUp,
+    readers::{Absence, HistorySince},
     redaction::Shown,
     told_states::{
-        disputed_past::{DisputedPast, WalkBack},
+        disputed_past::WalkBack,
         peer_state::{Lacking, StateIds},
         standing::MAX_MODERATORS,
         supplied::CommonDescendant,

@@ -99,6 +99,10 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("owed_redactions.sql"),
     include_str!("lost_slots.sql"),
     include_str!("synchronized_dates.sql"),
+    include_str!("pushed_backlogs.sql"),
+    include_str!("owed_presence.sql"),
+    include_str!("sliding_connections.sql"),
+    include_str!("uncovered_invites.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

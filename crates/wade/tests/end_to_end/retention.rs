@@ -18,7 +18,7 @@ fn stores(server: &Server, text: &str) -> bool {
     stored.contains(text) || stored.contains(&hex.collect::<String>())
 }
 
-async fn forgets(server: &Server, text: &str) {
+pub(crate) async fn forgets(server: &Server, text: &str) {
     eventually(&format!("{text} is gone"), async || (!stores(server, text)).then_some(())).await;
 }
 
@@ -404,7 +404,6 @@ async fn an_erased_reply_in_a_thread_marks_only_that_thread_as_read() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an expired message cannot be redacted by its sender")]
 async fn a_user_can_redact_their_own_expired_message() {
     let world = World::new();
     let (hub, mut tidy) = (world.wade().await, Server::new(&world));
@@ -419,9 +418,38 @@ async fn a_user_can_redact_their_own_expired_message() {
     eventually("the last has come", async || stores(&tidy, "zq-the-last").then_some(())).await;
     forgets(&tidy, "zq-the-last").await;
 
-    let answer = bob.put(&format!("/rooms/{room}/redact/{}/1", escape(&regret)), json!({})).await;
-    assert!(
-        answer.status == 200,
-        "known issue: an expired message cannot be redacted by its sender"
-    );
+    let (path, cleo) =
+        (format!("/rooms/{room}/redact/{}/1", escape(&regret)), tidy.user("cleo").await);
+    cleo.join(&room, tidy.name()).await;
+    cleo.put(&path, json!({})).await.refused(403, "M_FORBIDDEN");
+    let redaction = bob.put(&path, json!({})).await.text("event_id");
+
+    bob.sees(&room, &redaction).await;
+    ada.sees(&room, &redaction).await;
+    assert_eq!(ada.event(&room, &escape(&regret)).await.ok()["content"], json!({}));
+}
+
+#[tokio::test]
+async fn an_expired_backlog_is_kept_until_a_plain_peer_has_stored_it_and_no_longer() {
+    let world = World::new();
+    let (mut hub, peer) = (Server::new(&world), Puppet::new(&world).await);
+    hub.set("retention.messages_for", "1s").set("federation.repair", false).start().await;
+    let (ada, room) = public_room(&hub).await;
+    peer.join(&room, hub.name()).await;
+    peer.go_down();
+    let (texts, mut last) = (Vec::from_iter((0..120).map(|n| format!("zq-{n}."))), String::new());
+    for text in &texts {
+        last = ada.say(&room, text).await;
+    }
+    let has_expired = async || (ada.event(&room, &escape(&last)).await.status == 404).then_some(());
+    eventually("the backlog has expired", has_expired).await;
+
+    // The first attempt to make up for that is thrown away in part too.
+    peer.discard(texts.len() + 30);
+    peer.come_back();
+
+    for text in &texts {
+        peer.hears(|event| event["content"]["body"] == **text).await;
+    }
+    forgets(&hub, &texts[100]).await;
 }

@@ -8,7 +8,7 @@ use std::{
 use ruma::OwnedServerName;
 use wade_graph::{EventIndex, FullState, Graph, Prefix, State};
 
-use crate::{DisputedPast, Result, StateEpoch, engine::Engine, view::depth_to_decide};
+use crate::{DisputedPast, Result, StateEpoch, disputes::depth_to_decide, engine::Engine};
 
 /// The progress of one replay. No record names its states, so they last only as long as its epoch.
 pub struct Replay {
@@ -78,7 +78,7 @@ impl Engine {
         } else if replay.unplayed.is_empty() {
             return self.settle_by(replay, parties).map(ReplayTurn::Over);
         }
-        let mut auth = self.backfill_auth(self.log.participation(), &[])?.as_of(replay.base);
+        let mut auth = self.backfill_auth(self.log.participation(), &[])?.going_by(replay.base);
         auth.is_allowed = mem::take(&mut replay.is_allowed);
         let mut turn = ReplayTurn::Unfinished;
         for _ in 0..self.cache().tuning.backfill_reauth_rows {

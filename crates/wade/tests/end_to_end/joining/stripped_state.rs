@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use ruma::api::federation::event::get_event;
-use serde_json::json;
-use tokio::time::timeout;
+use serde_json::{Value, json};
+use tokio::time::sleep;
 
-use super::{converge, promote, public_room};
+use super::{converge, promote, public_room, scroll_back};
 use crate::harness::{Puppet, Speaks, User, World, escape, eventually};
 
 const ACL: &str = "m.room.server_acl";
@@ -68,9 +68,8 @@ async fn our_users_cannot_redact_the_server_acl() {
 }
 
 /// Cleo's server set the topic, and is cut off from the hub before Ada redacts it. Bob's server gets no
-/// history, as if the redaction lay too far back.
+/// history at first, as if the redaction lay far back.
 #[tokio::test]
-#[should_panic(expected = "known issue: a newcomer fetches a redacted topic back")]
 async fn a_newcomer_shows_no_redacted_topic_though_its_own_server_has_missed_the_redaction() {
     let world = World::new();
     let ((hub, hubs_gate), (author, authors_gate), (home, homes_gate)) =
@@ -89,7 +88,8 @@ async fn a_newcomer_shows_no_redacted_topic_though_its_own_server_has_missed_the
     homes_gate.shut_out(author.name());
     authors_gate.shut_out(hub.name());
     authors_gate.forbid(&["/v1/send/", "riverbend"]);
-    hubs_gate.forbid(&["/backfill/", "/get_missing_events/"]);
+    hubs_gate.hold("/backfill/");
+    hubs_gate.forbid(&["/get_missing_events/"]);
     assert_eq!(redact(&ada, &room, &topic).await, 200);
     for _ in 0..40 {
         ada.say(&room, "More").await;
@@ -97,7 +97,109 @@ async fn a_newcomer_shows_no_redacted_topic_though_its_own_server_has_missed_the
 
     bob.join(&room, hub.name()).await;
 
-    let is_back = async || bob.content(&room, "m.room.topic").await.body.get("topic").map(drop);
-    let shown = timeout(Duration::from_mins(1), eventually("it is back", is_back)).await;
-    assert!(shown.is_err(), "known issue: a newcomer fetches a redacted topic back");
+    // The first request was the puppet's.
+    let asked = || authors_gate.requests().iter().filter(|it| it.contains(&topic[1..])).count();
+    eventually("the author is asked", async || (asked() > 1).then_some(())).await;
+    for _ in 0..100 {
+        assert_eq!(bob.content(&room, "m.room.topic").await.ok(), json!({}));
+        assert!(is_interim(&bob, &room).await);
+        sleep(Duration::from_millis(25)).await;
+    }
+    hubs_gate.release();
+    scroll_back(&bob, &room).await;
+    eventually("history has told", async || (!is_interim(&bob, &room).await).then_some(())).await;
+    assert_eq!(bob.content(&room, "m.room.topic").await.ok(), json!({}));
+}
+
+#[tokio::test]
+async fn a_topic_that_only_a_witness_has_blanked_is_shown_once_history_has_no_redaction() {
+    let world = World::new();
+    let ((hub, gate), author, home) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.wade(), world.wade());
+    let ((ada, room), cleo, bob) =
+        tokio::join!(public_room(&hub), author.user("cleo"), home.user("bob"));
+    promote(&ada, &room, &cleo.id).await;
+    cleo.join(&room, hub.name()).await;
+    converge(&cleo, &ada, &room).await;
+    ada.sees(&room, &cleo.set_topic(&room, "Soldering").await).await;
+    for _ in 0..40 {
+        ada.say(&room, "More").await;
+    }
+    gate.falsify("/_matrix/federation/", |answer| {
+        let lists = answer.as_object_mut().into_iter().flat_map(|it| it.values_mut());
+        let events = lists.filter_map(Value::as_array_mut).flatten();
+        events.filter(|it| it["type"] == "m.room.topic").for_each(|it| it["content"] = json!({}));
+    });
+
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    scroll_back(&bob, &room).await;
+
+    eventually("it is shown, and final", async || {
+        let is_whole = bob.content(&room, "m.room.topic").await.ok()["topic"] == "Soldering";
+        (is_whole && !is_interim(&bob, &room).await).then_some(())
+    })
+    .await;
+}
+
+async fn is_interim(user: &User, room: &str) -> bool {
+    user.sync(None).await["rooms"]["join"][room]["org.riverbendcommons.interim_state"] == true
+}
+
+#[tokio::test]
+async fn a_new_member_is_told_to_ask_again_for_an_old_message_until_our_absence_is_fetched() {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
+    let ((ada, room), bob, cleo) =
+        tokio::join!(public_room(&hub), home.user("bob"), home.user("cleo"));
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    let (secret, kept) = (ada.say(&room, "My password").await, ada.say(&room, "My hobby").await);
+    bob.sees(&room, &kept).await;
+    bob.leave(&room).await;
+    let member = format!("m.room.member/{}", bob.id);
+    let is_out = async || ada.content(&room, &member).await.ok()["membership"] == "leave";
+    eventually("Bob is out", async || is_out().await.then_some(())).await;
+    assert_eq!(redact(&ada, &room, &secret).await, 200);
+    for _ in 0..200 {
+        ada.say(&room, "More").await;
+    }
+    gate.hold("/backfill/");
+    cleo.join(&room, hub.name()).await;
+    converge(&cleo, &ada, &room).await;
+
+    let search = json!({ "search_categories": { "room_events": { "search_term": "password" } } });
+    let (id, context) = (escape(&secret), format!("/rooms/{room}/context/{}", escape(&secret)));
+    let answers =
+        tokio::join!(cleo.event(&room, &id), cleo.get(&context), cleo.post("/search", search));
+    assert_eq!([answers.0.status, answers.1.status, answers.2.status], [503; 3]);
+    assert_eq!(bob.event(&room, &escape(&kept)).await.ok()["content"]["body"], "My hobby");
+
+    gate.release();
+    let shown = async || Some(cleo.event(&room, &id).await).filter(|it| it.status != 503);
+    assert_eq!(eventually("it is known", shown).await.ok()["content"], json!({}));
+    assert_eq!(cleo.event(&room, &escape(&kept)).await.ok()["content"]["body"], "My hobby");
+}
+
+#[tokio::test]
+async fn an_absence_that_no_server_gives_keeps_no_old_message_from_a_new_member() {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
+    let ((ada, room), bob, cleo) =
+        tokio::join!(public_room(&hub), home.user("bob"), home.user("cleo"));
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    let old = ada.say(&room, "My hobby").await;
+    bob.sees(&room, &old).await;
+    bob.leave(&room).await;
+    for _ in 0..40 {
+        ada.say(&room, "More").await;
+    }
+    let nothing = json!({ "origin": hub.name(), "origin_server_ts": 0, "pdus": [] });
+    gate.invent("/backfill/", nothing);
+    cleo.join(&room, hub.name()).await;
+    converge(&cleo, &ada, &room).await;
+
+    let shown = async || Some(cleo.event(&room, &escape(&old)).await).filter(|it| it.status != 503);
+    assert_eq!(eventually("it is given up", shown).await.ok()["content"]["body"], "My hobby");
 }
