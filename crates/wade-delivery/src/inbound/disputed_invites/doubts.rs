@@ -11,7 +11,10 @@ use std::{collections::BTreeSet, time::Duration};
 
 use futures_util::future::join_all;
 use ruma::{
-    RoomId, ServerName, UserId, api::federation::membership::prepare_leave_event::v1 as make_leave,
+    RoomId, RoomVersionId, ServerName, UserId,
+    api::federation::membership::{
+        prepare_join_event::v1 as make_join, prepare_leave_event::v1 as make_leave,
+    },
     serde::Raw,
 };
 use wade_graph::{Draft, Membership, Pdu};
@@ -162,10 +165,20 @@ impl DisputedInvites {
                 Answer::Cites(cited.ok().flatten().unwrap_or_default())
             }
             Err(error) => match error.denial().map(u16::from) {
-                Some(403) => Answer::NothingToLeave,
+                Some(403) if self.lets_us_ask(server, room, user).await => Answer::NothingToLeave,
                 Some(400 | 404) => Answer::NotInTheRoom,
                 _ => Answer::Silent,
             },
         }
+    }
+
+    /// A server that shuts us out, by the room's ACL or its own list, refuses just as one does that has no
+    /// invite. So it is asked for a join in a version that no room of ours has. It finds fault with that
+    /// only if it hears us at all, and before it looks at the user.
+    async fn lets_us_ask(&self, server: &ServerName, room: &RoomId, user: &UserId) -> bool {
+        let mut request = make_join::Request::new(room.to_owned(), user.to_owned());
+        request.ver = vec![RoomVersionId::V1];
+        let answer = self.transport.send_within(server, request, TEMPLATE_LIMITS).await;
+        answer.err().is_none_or(|error| matches!(error.denial().map(u16::from), Some(400 | 404)))
     }
 }

@@ -52,3 +52,23 @@ async fn an_invite_whose_answer_was_lost_ends_whether_we_are_in_the_room_or_have
         eventually("the invite has ended", async || is_gone().await.then_some(())).await;
     }
 }
+
+#[tokio::test]
+async fn the_refusal_of_a_server_that_shuts_us_out_ends_no_invite() {
+    let world = World::new();
+    let ((hub, hubs_gate), (home, gate)) = tokio::join!(world.gated_wade(), world.gated_wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    let is_invited = async || bob.sync(None).await["rooms"]["invite"].get(&room).is_some();
+    // The notice of the failure has us ask at once, as we do about a true invite after a minute.
+    gate.lose_answers("/invite/");
+    hubs_gate.forbid(&["/federation/"]);
+
+    assert_ne!(ada.act(&room, "invite", &bob).await.status, 200);
+
+    let asked = || hubs_gate.requests().iter().filter(|it| it.contains("/make_leave/")).count();
+    let has_weighed_it = async || (asked() > 2 || !is_invited().await).then_some(());
+    eventually("the refusal has been weighed", has_weighed_it).await;
+    assert!(is_invited().await);
+    hubs_gate.forbid(&[]);
+    eventually("the invite has ended", async || (!is_invited().await).then_some(())).await;
+}
