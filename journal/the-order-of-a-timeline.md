@@ -63,3 +63,13 @@ So the gap no longer rests on a notice: if the user was out at their token, and 
 
 The notice now names the row that backfill has added. So its gap also repeats the history between that row and the join, 2,000 rows at most, and reads past all rows since. Clients drop what they have.
 To give only the noticed rows would take a list of them in each token.
+
+## Seven runs of the audit
+
+They followed these changes, on seeds chosen beforehand, with an unoptimized build on an overloaded machine: `lost-disks` 8102, 98001 and 98002, `partitions` 98011, `joins` 98012, `clubs` 98013 and `crashes` 98014.
+No sync was out of order, and no join was missing from history. Slow joins and the 503 after a lost disk aside, three showed something:
+
+- In 8102 a client never got five messages. Its server went back to a snapshot while it was filling their gap, and told it that its token was lost.
+- In 98011 a server was over 45 s behind in one room. Its user read a message past a kick that had not come, and others a text whose redaction it had not applied. That fits the price of reading at once, and was not traced.
+- In 98014 a first scroll had one redaction before 114 of its ancestors, and the next had it in its place. It lay on a side branch of two events from the server's absence, and was given only with that scroll's last page.
+  Why no earlier page waited for it is not known.
