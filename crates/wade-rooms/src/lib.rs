@@ -113,8 +113,9 @@ pub use self::{
     tuning::{CROWD, SMALL_STATE},
     unproven::{Unproven, is_own_membership_or_message},
     view::{
-        Access, CommonDescendant, Cut, Disclosed, Excerpt, GapReach, HeadStatus, HistoryPage,
-        Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp, Missed, Order, Outgoing,
-        Scroll, Shown, StateAccess, StateIds, SynapseScroll, View, WalkBack, precheck::Precheck,
+        Absence, Access, CommonDescendant, Cut, Disclosed, Excerpt, GapReach, HeadStatus,
+        HistoryPage, HistorySince, Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp,
+        Missed, Order, Outgoing, Scroll, Shown, StateAccess, StateIds, SynapseScroll, View,
+        WalkBack, precheck::Precheck,
     },
 };

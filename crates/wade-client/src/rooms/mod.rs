@@ -1,5 +1,6 @@
 //! Making rooms, coming and going, speaking in them and reading them.
 
+mod absences;
 pub(crate) mod aliases;
 pub(crate) mod context;
 pub(crate) mod create;
@@ -17,6 +18,7 @@ pub(crate) mod mutual;
 mod notices;
 pub(crate) mod preview;
 mod profile_announcer;
+mod redacting;
 pub(crate) mod relations;
 mod scheduler;
 pub(crate) mod search;
