@@ -4,9 +4,9 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use ruma::{CanonicalJsonObject, OwnedRoomId, events::TimelineEventType};
-use wade_graph::Draft;
-use wade_rooms::{Error, Room, Rooms, View};
+use ruma::{CanonicalJsonObject, OwnedRoomId, OwnedUserId, events::TimelineEventType};
+use wade_graph::{Draft, Unauthorized};
+use wade_rooms::{Error, Room, Rooms, SendCondition, View};
 use wade_store::{Batch, LostRedaction, Store};
 use wade_tasks::{Backoff, spawn};
 
@@ -41,26 +41,40 @@ async fn settle(store: &Store, room: &Room, lost: &LostRedaction) -> Result<()> 
     // By then the redaction has come back, if any peer that answers has it.
     room.until(|it| it.local_members > 0 && it.catching_up.is_none() && !it.state.is_partial())
         .await;
-    let (target, sender) = (lost.target.clone(), lost.sender.clone());
-    let draft = move |view: &View| -> wade_rooms::Result<_> {
+    let target = lost.target.clone();
+    let author_if_due = move |view: &View| -> wade_rooms::Result<_> {
         let Some(event) = view.find(&target)? else { return Ok(None) };
-        let author = Some(event.sender()).filter(|it| it.server_name() == view.status().us);
-        let sender = sender.or(author.map(ToOwned::to_owned));
-        let is_due = view.shown(event)?.redacted_because.is_none();
-        let content = CanonicalJsonObject::from([("redacts".into(), target.as_str().into())]);
-        let kind = TimelineEventType::RoomRedaction;
-        Ok(sender.filter(|_| is_due).map(|sender| Draft { sender, kind, state_key: None, content }))
+        let author = event.sender().to_owned();
+        Ok(view.shown(event)?.redacted_because.is_none().then_some(author))
     };
-    if let Some(draft) = room.read(draft).await? {
-        match room.send(draft, None).await {
+    if let Some(author) = room.read(author_if_due).await? {
+        match sign_again(room, lost, author).await {
             Err(Error::Unauthorized(why)) => {
+                // One that is newer than the copy has come back whole.
+                room.erase_again(vec![lost.target.clone()]).await?;
                 let (room, event) = (room.id(), &lost.target);
                 tracing::warn!(%room, %event, "a moderator must make a lost redaction again: {why}");
             }
-            outcome => drop(outcome?),
+            outcome => outcome?,
         }
     }
     let mut batch = Batch::default();
     batch.remove_owed_redaction(room.id(), &lost.target);
     Ok(store.commit(batch).await.map(drop)?)
+}
+
+async fn sign_again(
+    room: &Room,
+    lost: &LostRedaction,
+    author: OwnedUserId,
+) -> wade_rooms::Result<()> {
+    let is_ours = author.server_name() == room.status().us;
+    let sender = lost.sender.clone().or(is_ours.then_some(author));
+    let sender =
+        sender.ok_or_else(|| Unauthorized("the ledger does not say who made it".into()))?;
+    let content = CanonicalJsonObject::from([("redacts".into(), lost.target.as_str().into())]);
+    let draft = Draft { sender, kind: TimelineEventType::RoomRedaction, state_key: None, content };
+    // A redaction of another server's event passes the rules without power, and then does nothing.
+    let room = if is_ours { room.clone() } else { room.provided(SendCondition::MayRedact) };
+    room.send(draft, None).await.map(drop)
 }

@@ -238,3 +238,33 @@ async fn a_lost_redaction_that_had_reached_no_peer_is_signed_again() {
 async fn a_lost_redaction_that_comes_back_holds_meanwhile_and_is_not_signed_again() {
     redactions_outlast_a_restore(true).await;
 }
+
+#[tokio::test]
+async fn a_lost_redaction_whose_sender_has_lost_the_power_holds_here_and_is_named_in_the_log() {
+    let world = World::on_sqlite();
+    let ((mut home, home_gate), (peer, peer_gate)) =
+        tokio::join!(world.gated_wade(), world.gated_wade());
+    let (ada, bob) = tokio::join!(home.user("ada"), peer.user("bob"));
+    let room = bob.create_public_room().await;
+    let usual = bob.content(&room, "m.room.power_levels").await.ok();
+    let mut promoted = usual.clone();
+    promoted["users"][&*ada.id] = json!(50);
+    bob.set_state(&room, "m.room.power_levels", promoted).await;
+    ada.join(&room, peer.name()).await;
+    ada.state(&room).await;
+    let backup = back_up(&world, &home);
+    let secret = bob.say(&room, "Secret").await;
+    ada.sees(&room, &secret).await;
+    let gates = [home_gate, peer_gate];
+    gates.iter().for_each(|gate| gate.answer_in_its_place(502, ""));
+    redact(&ada, &room, &secret).await;
+    bob.set_state(&room, "m.room.power_levels", usual).await;
+
+    restore(&mut home, &backup);
+    gates.iter().for_each(Gate::release);
+    home.start().await;
+
+    let warns = |line: &str| line.contains("a moderator must") && line.contains(&secret);
+    eventually("the log names it", async || home.log().lines().any(warns).then_some(())).await;
+    assert!(!ada.event(&room, &secret).await.body.to_string().contains("Secret"));
+}
