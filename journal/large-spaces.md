@@ -12,6 +12,7 @@
 **No bound at all**, as on Synapse, would let a moderator have one request hold 64 KiB for each of any number of children. So it stays, at 4 MiB, about eight times as many children as before.
 
 **Remembering a silence** hides that server's rooms for up to a minute after one slow answer. So only a failure that took over a second is remembered, and a refused connection, as in a restart, is not.
+At first a server that was slow about one room alone lost all its later rooms: none of three was listed, and a look after that minute would have met the same room first. So it is now asked for its version, for up to 2 s, and an answer ends the silence.
 Asking all children at once would also have cut the 48 s to 8, but on every look, and would let one client's request open thousands of connections. It was not built.
 
 **Stands.**

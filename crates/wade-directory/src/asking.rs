@@ -5,7 +5,9 @@ use std::sync::Arc;
 use quick_cache::sync::Cache;
 use ruma::{
     OwnedRoomId, OwnedServerName, RoomId, ServerName,
-    api::federation::space::get_hierarchy::v1 as get_hierarchy,
+    api::federation::{
+        discovery::get_server_version::v1 as get_version, space::get_hierarchy::v1 as get_hierarchy,
+    },
 };
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -74,6 +76,13 @@ impl Directory {
             && began.elapsed() > SUMMARY_TIMEOUT / 8
         {
             self.silences.0.insert(server.to_owned(), Instant::now());
+            // It may be slow about this room alone, and then its answer ends the silence.
+            let limits = Limits { timeout: SUMMARY_TIMEOUT / 4, ..limits };
+            self.transport
+                .in_passing()
+                .send_raw(server, get_version::Request::new(), limits)
+                .await
+                .ok();
         }
         from_answer(answer?, suggested_only).map_err(Error::bad_answer)
     }

@@ -188,12 +188,27 @@ async fn a_silent_server_is_waited_for_once_and_asked_again_when_it_has_answered
     }
     link(&ada, &club, &room(&ada, "ours", "public_chat").await, home.name(), "c").await;
     let names = async || texts(&walk(&ada, &club, "").await.into(), "/name");
-    gate.hold("/hierarchy/");
+    gate.hold("/_matrix/");
     assert_eq!(names().await, ["club", "ours"]);
     assert_eq!(names().await, ["club", "ours"]);
     assert_eq!(gate.requests().iter().filter(|it| it.contains("/hierarchy/")).count(), 1);
 
-    gate.stop_holding("/hierarchy/");
+    gate.stop_holding("/_matrix/");
     ada.get(&format!("/profile/{}", bob.id)).await.ok();
     assert_eq!(names().await, ["club", "a", "b", "ours"]);
+}
+
+#[tokio::test]
+async fn a_server_that_is_slow_about_one_room_is_still_asked_about_its_others() {
+    let world = World::new();
+    let (home, (away, gate)) = tokio::join!(world.wade(), world.gated_wade());
+    let (ada, bob) = (home.user("ada").await, away.user("bob").await);
+    let club = space(&ada, "club").await;
+    let slow = room(&bob, "slow", "public_chat").await;
+    link(&ada, &club, &slow, away.name(), "a").await;
+    link(&ada, &club, &room(&bob, "quick", "public_chat").await, away.name(), "b").await;
+    // The rest of its ID is the same however it is escaped.
+    gate.hold(slow[1..].split(':').next().unwrap());
+
+    assert_eq!(texts(&walk(&ada, &club, "").await.into(), "/name"), ["club", "quick"]);
 }
