@@ -25,3 +25,14 @@ Each line has the stream's position, by which we find those of a lost time. Only
 
 Only the first two suspects were tried before each new event. If both were bad, the first new event after the outage was taken, and the outage's others followed it.
 With over two suspects, news now waits for a whole round of them. A round for each event would make a run of n bad events cost n² attempts, each after a pause of a hundred rounds' length. So all that waits when a round ends goes on behind it.
+
+A bridge that is well pays for that order once after each run of bad events. The next good message took:
+
+| bad events, and the time of one answer | before | now |
+|---|---|---|
+| 3, 10 ms | 0.2 s | 0.2 s |
+| 20, 10 ms | 0.2 s | 20 s |
+| 100, 10 ms | 98 s | 137 s |
+| 3, 200 ms | 0.8 s | 36 s |
+
+Each is one run on a busy machine, with the message sent some 8 s after the bad ones.
