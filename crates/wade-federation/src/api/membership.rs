@@ -87,7 +87,17 @@ pub(crate) async fn make_leave(
         Some(room) => room,
         None => resident.room_for(&origin, id, user)?,
     };
-    let template = resident.template(&room, &request.user_id, Membership::Leave, [].into()).await?;
+    let is_behind = || room.watch().borrow().catching_up.is_some();
+    let (was_behind, template) =
+        (is_behind(), || resident.template(&room, user, Membership::Leave, [].into()));
+    let template = match template().await {
+        // A refusal ends the user's invite or knock, which we may have lost with a disk.
+        Err(_) if was_behind || is_behind() => {
+            require_caught_up(&room).await?;
+            template().await?
+        }
+        outcome => outcome?,
+    };
     Ok(make_leave::Response::new(Some(room.version().id()), template))
 }
 

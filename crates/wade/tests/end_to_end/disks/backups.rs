@@ -6,10 +6,15 @@ use std::{
     time::Instant,
 };
 
+use ruma::api::federation::membership::{
+    create_knock_event::v1 as send_knock, prepare_knock_event::v1 as make_knock,
+    prepare_leave_event::v1 as make_leave,
+};
 use serde_json::json;
+use wade_graph::RoomVersion;
 
 use super::complaint;
-use crate::harness::{Server, World};
+use crate::harness::{Puppet, Server, World, eventually};
 
 #[tokio::test]
 async fn a_backup_taken_while_users_speak_is_the_server_at_one_moment() {
@@ -141,4 +146,36 @@ async fn a_restored_room_that_has_lost_nothing_goes_on_though_its_peer_is_gone()
     let send = format!("/rooms/{room}/send/m.room.message/next");
     let answer = ada.put(&send, json!({ "body": "Anyone there?" })).await;
     assert!(answer.status != 503, "known issue: a restored room without a peer signs nothing");
+}
+
+#[tokio::test]
+async fn a_restored_server_denies_no_knock_until_it_has_caught_up() {
+    let world = World::on_sqlite();
+    let ((mut home, home_gate), (peer, peer_gate), guest) =
+        tokio::join!(world.gated_wade(), world.gated_wade(), Puppet::new(&world));
+    let (ada, bob) = tokio::join!(home.user("ada"), peer.user("bob"));
+    let room = ada.create_public_room().await;
+    bob.join(&room, home.name()).await;
+    bob.state(&room).await;
+    let backup = back_up(&world, &home);
+    let rule = ada.set_state(&room, "m.room.join_rules", json!({ "join_rule": "knock" })).await;
+    bob.sees(&room, &rule).await;
+    let id = || room.parse().unwrap();
+    let mut make_knock = make_knock::Request::new(id(), guest.user());
+    make_knock.ver = RoomVersion::ALL.map(RoomVersion::id).into();
+    let (knock, pdu) = guest.sign(&guest.ask(home.name(), make_knock).await.ok());
+    guest.ask(home.name(), send_knock::Request::new(id(), knock.clone(), pdu)).await.ok();
+    bob.sees(&room, knock.as_str()).await;
+    peer_gate.answer_in_its_place(502, "");
+    home_gate.shut_out(peer.name());
+
+    restore(&mut home, &backup);
+    home.start().await;
+
+    let ask = async || guest.ask(home.name(), make_leave::Request::new(id(), guest.user())).await;
+    ask().await.refused(404, "M_NOT_FOUND");
+    peer_gate.release();
+    home_gate.shut_out_nobody();
+    let is_cited = async || ask().await.body.to_string().contains(knock.as_str()).then_some(());
+    eventually("it cites the knock", is_cited).await;
 }
