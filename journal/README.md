@@ -25,6 +25,7 @@ is the machine's load average.
 - [The same store on PostgreSQL](two-databases.md)
 - [Which process may write](right-to-write.md)
 - [Expiry makes a server a later joiner](retention.md)
+- [A backlog does not expire until its plain peer has stored it](backlogs-under-retention.md)
 - [After an old or empty disk](lost-disks.md)
 - [Without its ledger, a restore ends all sessions and closes registration](a-restore-without-its-ledger.md)
 - [A purged room of an old SQLite file is closed, and lost removals are made again](closed-rooms.md)
@@ -91,6 +92,7 @@ is the machine's load average.
 - [Why flooding, and not a tree](gossip.md)
 - [What a delivery costs, and why it had grown](what-a-delivery-costs.md)
 - [Wade servers share the work of reaching plain peers](delivery-to-plain-peers.md)
+- [What was withheld from a peer is still owed to it](what-was-withheld-is-still-owed.md)
 - [Servers compare heads, and repair](repair.md)
 - [A server that is behind must get cheaper for each event](falling-behind.md)
 - [A storm needs more delegates than six small witnesses](the-storm.md)

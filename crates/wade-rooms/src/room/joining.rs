@@ -110,6 +110,16 @@ impl Room {
         self.writer.call(move |engine| engine.add_listed_servers(&witness, &servers)).await
     }
 
+    /// Takes the word of such a witness that the listed `servers` are not in the room. It may be behind or
+    /// lying, so they are only kept waiting for full state.
+    pub async fn doubt_listed_servers(
+        &self,
+        witness: OwnedServerName,
+        servers: Vec<OwnedServerName>,
+    ) -> Result<()> {
+        self.writer.call(move |engine| engine.doubt_listed_servers(&witness, &servers)).await
+    }
+
     /// Takes the resident's word that the stored `event` is the membership of `user`, or that they have none, so that our
     /// own events know what to cite. It does nothing if they have one to cite already, as under full state.
     pub async fn confirm_member(
@@ -121,7 +131,7 @@ impl Room {
     }
 
     /// Pushes the join that began our participation to the room's servers, which is otherwise left
-    /// to its resident.
+    /// to its resident. Under partial state those of its parents that the resident made go first.
     pub async fn push_own_join(&self) -> Result<()> {
         self.writer.call(Engine::push_own_join).await
     }

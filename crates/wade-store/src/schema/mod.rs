@@ -99,6 +99,8 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("owed_redactions.sql"),
     include_str!("lost_slots.sql"),
     include_str!("synchronized_dates.sql"),
+    include_str!("pushed_backlogs.sql"),
+    include_str!("owed_presence.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.
