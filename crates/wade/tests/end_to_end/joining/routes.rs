@@ -120,6 +120,7 @@ const UNRELATED: &[&str] = &[
     "/_synapse/admin/v2/users",
     "/_synapse/admin/v3/users",
     "/_wade/admin/v1/invites",
+    "/_wade/admin/v1/registration/open",
     "/_wade/admin/v1/reports",
     // These show the resync itself, and `operating::status` checks what they say of it.
     "/_wade/admin/v1/disk",
