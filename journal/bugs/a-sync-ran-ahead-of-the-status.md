@@ -6,4 +6,5 @@
 
 **The fix.** A poll waits until the status of each changed room has reached the commit from which it answers.
 
-**The test.** `a_sync_has_every_early_message_while_another_users_removal_is_pending`.
+**The test.** `a_sync_has_every_early_message_while_another_users_removal_is_pending`. It stages the same conditions, but passed twelve runs of twelve without the fix: the moment between commit and status is too short in so small a room.
+So the evidence for the cause is still that one measurement, in which the loss stopped once the sync waited.
