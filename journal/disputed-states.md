@@ -41,6 +41,9 @@ If the result would change an entry that is older than where it began, it begins
 The random test of a lying resident or witness failed on 4 of 1,500 seeds at first. The witness had listed an event that we rejected because of a lie about another state, so the two lists seemed to agree.
 That is a dispute too, though it has no depth to replay from. It ends when the witness is heard again after the other state has been settled.
 
+We also tried to withhold other servers' messages in an open room until the witnesses are heard, after a seed in which a server got one whose leave the resident had hidden. It is one line, and was taken out again.
+Partial state gives the same server the same message a moment earlier, so the secret is not kept. A newcomer would relay nothing for up to two minutes, which we did not measure. Two tests of the engine failed, of those that had run.
+
 ## The price
 
 - A lying witness can keep a large room flagged, and can have us fetch its whole history once, by disputing an old event.
