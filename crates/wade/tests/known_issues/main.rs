@@ -260,7 +260,7 @@ fixed! { reading:
 }
 
 fixed! { backdating:
-    a_lost_event_does_not_hide_what_a_banned_user_truly_said,
+    what_a_banned_user_said_behind_a_lost_event_is_hidden_until_that_comes,
     a_backdated_event_does_not_delay_full_state,
     a_banned_user_adds_no_name_to_history,
     a_user_who_is_banned_after_our_join_adds_nothing_to_history,
