@@ -40,6 +40,13 @@ A batch supplies each state as it is assembled. The requested one goes last, bec
 
 The seeds were chosen beforehand, and the last three runs kept every promise. The first two also read nothing for 5 s once. About 22 s are the snapshot on that uplink.
 
+Rulings 31 and 32 then changed what becomes of the stalled members' events: no witness's key verifies them, so they wait until the stall ends. These runs are of unoptimized builds.
+
+| seeds 1, 2 and 3 | full state | settled after the stall | |
+|---|---|---|---|
+| with ruling 32 alone | 34, 39 and 33 s | 27 s, not in 120 s, and 73 s | Seed 2 broke `saved`. The newcomer was still taking events in, and had used 181 s of CPU. We did not trace that. |
+| with both | 29, 27 and 56 s | 27, 33 and 45 s | All promises were kept. The machine's load was over 300 during seed 3. |
+
 ## What failed
 
 **The parents alone were not enough.** They were known half a second after the snapshot, and the re-authorization then stood for 25 s at one event beside the join. Batches were still filled by ID, from
