@@ -119,8 +119,13 @@ impl BlankCopies {
         let limits = Limits { timeout: TIMEOUT, ..Limits::up_to(sizes::EVENT_ANSWER) };
         match self.transport.send_within(server, request, limits).await {
             Ok(answer) => {
-                let copy = parse(room.version(), room.id(), &answer.pdu);
-                copy.is_ok_and(|it| it.id() == event && (it.body() == Body::Intact || !is_visible))
+                let Ok(mut copy) = parse(room.version(), room.id(), &answer.pdu) else {
+                    return false;
+                };
+                // We have stripped it ourselves if Synapse cannot store it, and ours is then the one to give.
+                copy.id() == event
+                    && copy.make_storable().is_ok()
+                    && (copy.body() == Body::Intact || !is_visible)
             }
             Err(error) => error.denial().is_none() && self.transport.is_alive(server),
         }
