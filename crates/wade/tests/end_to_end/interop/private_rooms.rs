@@ -37,6 +37,8 @@ async fn life_goes_on_in_a_room_whose_join_rule_is(join_rule: &str) {
         all.push(number.to_string());
         sam.say(room, &number.to_string()).await;
     }
+    // Only a notary can give us the dead server's key (ruling 32).
+    home.set("federation.notaries", [&via]);
     home.start().await;
     eventually("Bob reads all since his join", async || {
         (bob.history(room).await == all).then_some(())
