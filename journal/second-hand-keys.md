@@ -43,3 +43,19 @@ Those were debug builds on an overloaded machine, so they say nothing of the tim
 
 Without a notary, a room that rests on a dead moderator stays flagged for good, and a server that dies before we have its key loses its last events here. Synapse would refuse such a room.
 The same goes for a server that the operator denies. A change of state that we drop after our join for want of a key is logged, and does not flag the state yet.
+
+## A leak that this uncovered
+
+Seed 61000252 of the simulator showed a user messages from before their invite, among honest servers. A moderator had set the history visibility to `invited`, and was out of reach when a newcomer scrolled back.
+
+We first thought that states were derived past the missing event. They were not: a witness was asked for the state after it, and listed it. But a told state gets our *present* entry in the place of each keyless event,
+and the room was `shared` again by then. That suits a state of today, and is wrong for one of the past. Earlier builds took the setting on the witness's key, so they came to this only when nobody had a key.
+
+| option | what goes wrong |
+|---|---|
+| Let a second-hand key verify a stricter setting | The leak stays where nobody has the key, and for a kick or an invite. |
+| Use no past state that has a keyless event | A dead moderator's topic would hide history. |
+| **Use none in which the substitute admits more readers** | Built. An event's ID covers its setting or membership, so it takes no key to compare them. |
+
+A keyless kick or ban just leaves its slot empty. For a stricter setting, or an invite whose user has joined since, the state counts as one that the peer does not know, and backfill finds the next usable one by halves.
+The price is that members' messages under such a setting are missing until the key comes.

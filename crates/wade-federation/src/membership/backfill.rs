@@ -459,7 +459,7 @@ impl Remote {
             asked = Some((event.clone(), stop));
             let state = match stop {
                 // The room will record it, and go by it from then on.
-                Stop::UnconfirmedAuth => learn_state(source, &event).await.map(Some),
+                Stop::UnconfirmedAuth => learn_state(source, &event).await,
                 Stop::Verdict => {
                     let witnesses = room.read(View::tellers_of_verdicts).await?;
                     self.told_state(room, &mut tellers, witnesses, &event).await

@@ -14,7 +14,7 @@ use wade_resync::{
     failure::{Failure, Result},
     peer_client::{PeerClient, Precedent},
 };
-use wade_rooms::{StateEpoch, Status};
+use wade_rooms::{Lacking, StateEpoch, Status};
 
 const STATE_TIMEOUT: Duration = Duration::from_secs(90);
 /// Meanwhile the peer may have corrected its own state.
@@ -43,14 +43,13 @@ impl ToldStates {
         Self(Cache::new(MOST_REMEMBERED).into())
     }
 
-    /// As [`learn_state`]. It is never `None`.
+    /// As [`learn_state`].
     pub(super) async fn state_before(
         &self,
         source: &PeerClient,
         event: &EventId,
     ) -> Result<Option<FullState>> {
-        let ask = async { learn_state(source, event).await.map(Some) };
-        self.recall_or(source, event, None, ask).await
+        self.recall_or(source, event, None, learn_state(source, event)).await
     }
 
     /// See [`PeerClient::strict_state_before`].
@@ -87,9 +86,14 @@ impl ToldStates {
     }
 }
 
-/// The server's word on the state before `event`, asked for anew.
-pub(super) async fn learn_state(source: &PeerClient, event: &EventId) -> Result<FullState> {
+/// The server's word on the state before `event`, asked for anew. `None` if we could use it only without
+/// an event that keeps readers out. What follows that event then has no state until its key comes.
+pub(super) async fn learn_state(source: &PeerClient, event: &EventId) -> Result<Option<FullState>> {
     let state =
         source.before_our_join().learn_state(event, &Precedent::default(), STATE_TIMEOUT).await?;
-    state.map_err(|why| Failure::bad_answer(&source.server, why))
+    match state {
+        Ok(state) => Ok(Some(state)),
+        Err(Lacking::Restriction) => Ok(None),
+        Err(why) => Err(Failure::bad_answer(&source.server, why)),
+    }
 }

@@ -13,9 +13,11 @@ use std::{
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
-use ruma::{EventId, OwnedEventId, OwnedServerName};
+use ruma::{EventId, OwnedEventId, OwnedServerName, events::StateEventType};
 use tokio::time;
-use wade_graph::{EventHash, FullState, Listed, Unverified, Verified};
+use wade_graph::{
+    EventHash, FullState, HistoryVisibility, Listed, Pdu, Slot, Unverified, Verified,
+};
 use wade_keys::{Route, Witnesses};
 use wade_rooms::{Credence, Lacking, StateIds};
 
@@ -67,7 +69,21 @@ struct Causes {
     /// Those that verify, and so can be lacking only for want of an auth event.
     sound: Vec<Verified>,
     keyless: Vec<Listed>,
+    /// The strictest history visibility that one of the `keyless` sets. An event's ID covers that.
+    setting: Option<HistoryVisibility>,
     unserved: Vec<EventHash>,
+}
+
+impl Causes {
+    fn add_keyless(&mut self, event: &Unverified) {
+        self.keyless.extend(event.listed());
+        self.setting = self.setting.into_iter().chain(setting_of(event.claimed())).min();
+    }
+}
+
+fn setting_of(event: &Pdu) -> Option<HistoryVisibility> {
+    (event.slot() == Some(Slot::of(StateEventType::RoomHistoryVisibility)))
+        .then(|| HistoryVisibility::set_by(event))
 }
 
 /// Who is asked for the events that a server lists and does not serve: every witness, and a few members.
@@ -106,10 +122,12 @@ impl PeerClient {
         let (listed, is_partial) = (ids.clone(), self.room.status().state.is_partial());
         let lacking = match &why {
             Lacking::Few(few) => few.clone(),
+            Lacking::Restriction => return Ok(Err(why)),
             Lacking::Many if is_partial && self.route != Route::StateAtJoin => return Ok(Err(why)),
             Lacking::Many => self.room.read(move |view| view.not_held(&listed)).await?,
         };
-        let Some(Causes { sound, mut keyless, unserved }) = self.causes(&lacking).await? else {
+        let Some(Causes { sound, mut keyless, setting, unserved }) = self.causes(&lacking).await?
+        else {
             return Ok(Err(why));
         };
         let cited =
@@ -129,6 +147,7 @@ impl PeerClient {
         keyless.extend(unstored.iter().filter_map(|event| {
             Some(Listed { hash: event.hash(), slot: event.slot()?, membership: event.membership() })
         }));
+        let setting = unstored.iter().filter_map(|event| setting_of(event)).chain(setting).min();
         let lacking = BTreeSet::from_iter(lacking);
         keyless.retain(|event| lacking.contains(&event.hash));
         let forgone = with_citers(unserved, unstored);
@@ -137,8 +156,15 @@ impl PeerClient {
             self.pay_for_seeking(&forgone)?;
             self.room.forgo(forgone).await?;
         }
-        let ids = self.room.read(move |view| view.with_substitutes(&ids, &keyless)).await?;
-        Ok(self.room.assemble(ids.into()).await?)
+        let is_past = self.is_before_our_join;
+        let ids = self.room.read(move |view| match is_past {
+            true => view.with_substitutes_in_past(&ids, &keyless, setting),
+            false => view.with_substitutes(&ids, &keyless).map(Ok),
+        });
+        match ids.await? {
+            Ok(ids) => Ok(self.room.assemble(ids.into()).await?),
+            Err(why) => Ok(Err(why)),
+        }
     }
 
     /// The room keeps its list of them in memory, so a witness may not lengthen that at any rate.
@@ -179,14 +205,14 @@ impl PeerClient {
                 match sighting? {
                     Sighting::Proven(event) => causes.sound.push(*event),
                     Sighting::BadSignature(copy, signer) if signer == self.server => {
-                        causes.keyless.extend(copy.listed());
+                        causes.add_keyless(&copy);
                     }
                     Sighting::Unproven(copy) | Sighting::BadSignature(copy, _)
                         if self.may_do_without(&copy) =>
                     {
                         are_keyless_overdue &= causes.keyless.len() >= LOOKED_AT_REPEATEDLY
                             || self.clients.keyless_since.is_overdue(copy.hash());
-                        causes.keyless.extend(copy.listed());
+                        causes.add_keyless(&copy);
                     }
                     Sighting::Unproven(_) | Sighting::BadSignature(..) => return Ok(None),
                     unserved @ (Sighting::Denied | Sighting::Useless | Sighting::Silent) => {

@@ -3,13 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wade_graph::{
-    Edits, Entry, EventHash, EventIndex, FullState, Graph, Listed, Membership, Prefix, Slot, State,
-    Trust, allowed_on, reconcile,
+    Edits, Entry, EventHash, EventIndex, FullState, Graph, HistoryVisibility, Listed, Membership,
+    Prefix, Slot, State, Trust, allowed_on, reconcile,
 };
 use wade_store::rooms::Found;
 
 use crate::{
-    Result, View, disputes::depth_to_decide, full_state::full, join_boundary::seems_newer,
+    Result, View,
+    disputes::depth_to_decide,
+    full_state::full,
+    join_boundary::seems_newer,
+    more_readers::{Access, access},
     scratch::Scratch,
 };
 
@@ -67,6 +71,35 @@ impl View {
         }
         Ok(ids)
     }
+
+    /// The same for a state of the past, in which no entry of today may admit a reader whom the event that it
+    /// stands for kept out. If one of the `unusable` events sets the history visibility, `setting` is its value.
+    pub fn with_substitutes_in_past(
+        &self,
+        ids: &StateIds,
+        unusable: &[Listed],
+        setting: Option<HistoryVisibility>,
+    ) -> Result<Result<StateIds, Lacking>> {
+        let present = self.status.state;
+        let substitute = match present.is_partial() {
+            true => HistoryVisibility::Shared,
+            false => HistoryVisibility::in_state(self, present)?,
+        };
+        if setting.is_some_and(|it| it < substitute) {
+            return Ok(Err(Lacking::Restriction));
+        }
+        let (mut replaced, mut removals) = (Vec::new(), Vec::new());
+        for &event in unusable {
+            match (event.membership, access(present.known().get(self, event.slot)?)) {
+                (Some(Membership::Invite), Access::Joined) => return Ok(Err(Lacking::Restriction)),
+                (Some(Membership::Join | Membership::Invite), _) | (_, Access::Out) => {
+                    replaced.push(event);
+                }
+                _ => removals.push(event.hash),
+            }
+        }
+        self.with_substitutes(&ids.without(&removals), &replaced).map(Ok)
+    }
 }
 
 /// Nothing changed, because the room must first store some of a state's events.
@@ -77,6 +110,9 @@ pub enum Lacking {
     /// So many that the whole state is better fetched.
     #[error("many of its events cannot be had or verified")]
     Many,
+    /// A state of the past would admit more readers without it.
+    #[error("an event that keeps readers out cannot be verified")]
+    Restriction,
 }
 
 pub(crate) struct Reconciled {

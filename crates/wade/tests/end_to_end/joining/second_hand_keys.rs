@@ -1,7 +1,11 @@
 //! A key that only a room's witnesses give has no power, and verifies nothing after our join (ruling 32).
 
-use super::{Pen, converge, is_interim, pdu, promote, public_room, push, until_unflagged};
-use crate::harness::{Gate, Puppet, Server, User, World, escape, eventually};
+use serde_json::json;
+
+use super::{
+    Pen, converge, is_interim, pdu, promote, public_room, push, scroll_back, until_unflagged,
+};
+use crate::harness::{Gate, Puppet, Server, User, World, escape, eventually, texts};
 
 const TOLD_WHY: &str = "federation.notaries";
 
@@ -109,7 +113,52 @@ async fn a_dead_servers_own_membership_and_old_messages_need_no_notary() {
     scene.dans_server_dies_and_bob_joins().await;
 
     until_unflagged(&scene.bob, &scene.room).await;
-    assert_eq!(super::scroll_back(&scene.bob, &scene.room).await, ["Goodbye", "Welcome"]);
+    assert_eq!(scroll_back(&scene.bob, &scene.room).await, ["Goodbye", "Welcome"]);
+}
+
+/// Bob's server is given the secret whole, for the sake of Cy.
+#[tokio::test]
+async fn a_setting_that_is_left_out_of_history_for_want_of_a_key_opens_nothing() {
+    let mut scene = Scene::new(Trusts::Nobody).await;
+    let (cy, Scene { ada, dan, room, .. }) = (scene.newcomer.user("cy").await, &scene);
+    let set = async |user: &User, setting: &str| {
+        let content = json!({ "history_visibility": setting });
+        user.set_state(room, "m.room.history_visibility", content).await
+    };
+    let mut levels = ada.content(room, "m.room.power_levels").await.ok();
+    levels["events"]["m.room.history_visibility"] = 50.into();
+    ada.set_state(room, "m.room.power_levels", levels).await;
+    dan.sees(room, &ada.say(room, "Before").await).await;
+    ada.sees(room, &set(dan, "invited").await).await;
+    ada.act(room, "invite", &cy).await.ok();
+    ada.say(room, "Secret").await;
+    set(ada, "shared").await;
+    ada.say(room, "After").await;
+    // More than a joiner fetches.
+    for number in 0..30 {
+        ada.set_topic(room, &number.to_string()).await;
+    }
+    scene.dans_server_dies_and_bob_joins().await;
+    let (bob, room) = (&scene.bob, &scene.room);
+
+    let mut from = String::new();
+    eventually("Bob reads what was shared again", async || {
+        let page = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=50{from}")).await.ok();
+        let bodies = texts(&page["chunk"], "/content/body");
+        assert!(!bodies.contains(&"Secret".into()), "the keyless setting hides nothing");
+        if let Some(end) = page["end"].as_str() {
+            from = format!("&from={}", escape(end));
+        }
+        bodies.contains(&"After".into()).then_some(())
+    })
+    .await;
+
+    scene.gone.start().await;
+    cy.join(room, scene.hub.name()).await;
+    let all = ["Before", "Secret", "After", "Welcome"];
+    eventually("Cy reads it all", async || (scroll_back(&cy, room).await == all).then_some(()))
+        .await;
+    assert_eq!(scroll_back(bob, room).await, ["Before", "After", "Welcome"]);
 }
 
 #[tokio::test]
