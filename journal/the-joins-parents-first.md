@@ -51,3 +51,9 @@ Rulings 31 and 32 then changed what becomes of the stalled members' events: no w
 
 **The parents alone were not enough.** They were known half a second after the snapshot, and the re-authorization then stood for 25 s at one event beside the join. Batches were still filled by ID, from
 over a thousand children of keyless events, nearly all of which needed no state once their parents had verified. Batches now take the oldest searches first.
+
+## The full-size storm
+
+**The question.** Does `storm` end now, with full state on all fifty within 90 s and the other four promises kept? On one machine `mute-senders` and `storm-small` do.
+But both passed their forerunners while the storm was broken. It has 70 real servers that need 160 cores, and what stopped it was machines of uneven speed. So it takes twenty machines of 8 cores.
+The seed is 96201, on which 29 of 50 were partial after seven minutes.
