@@ -3,7 +3,7 @@
 use rand::{RngExt, seq::SliceRandom};
 use ruma::OwnedEventId;
 use serde_json::json;
-use wade_graph::{Listed, RoomVersion};
+use wade_graph::{HistoryVisibility, Listed, Membership, RoomVersion};
 use wade_store::{Sqlite, Store};
 
 use super::{
@@ -13,7 +13,7 @@ use super::{
     random,
     server::Server,
 };
-use crate::Credence;
+use crate::{Credence, Lacking, StateIds};
 
 const BO: &str = "@bo:far";
 const CY: &str = "@cy:near";
@@ -301,4 +301,24 @@ fn a_change_that_our_levels_allow_may_cite_an_unreachable_moderators_if_no_witne
     assert!(
         server.whole(&model, server.engine.status().state.known()).values().any(|id| *id == change)
     );
+}
+
+/// Today Cy is joined and history is shared.
+#[test]
+fn no_substitute_in_a_state_of_the_past_admits_more_readers_than_the_keyless_event() {
+    let (mut model, server) = with_an_admin(RoomVersion::V11);
+    let keyless = model.add(member(BO, CY, "ban"));
+    let (hash, slot) = (model[&keyless].event.hash(), model[&keyless].event.slot().unwrap());
+    let substitutes = |membership, setting| {
+        let (ids, listed) = (StateIds::Whole([hash].into()), Listed { hash, slot, membership });
+        let ids = server.view().with_substitutes_in_past(&ids, &[listed], setting).unwrap();
+        ids.map(|ids| ids.named().len())
+    };
+
+    let join = Some(Membership::Join);
+    assert_eq!(substitutes(Some(Membership::Ban), None), Ok(0));
+    assert_eq!(substitutes(Some(Membership::Leave), None), Ok(0));
+    assert_eq!(substitutes(Some(Membership::Invite), None), Err(Lacking::Restriction));
+    assert_eq!(substitutes(join, Some(HistoryVisibility::Shared)), Ok(1));
+    assert_eq!(substitutes(join, Some(HistoryVisibility::Invited)), Err(Lacking::Restriction));
 }
