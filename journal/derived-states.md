@@ -32,6 +32,8 @@ The state is then a function of the events held. When a parent is given up decid
   "A witness wrote a cut-off event" would make every server join again when a witness loses its disk. Heads alone miss a room that has merged a message which we sent on our old state, so a cut-off change in the witness's state counts too.
 - **The state at that join must be told.** A first version derived it, as after any short absence, whenever we held a state for its parent. That was the stale one, so the join changed nothing.
   The peers are asked about the join itself only after 30 s, which such a room now waits for.
+- **Our last events are handed over first.** Nothing cites our old heads after the new join. A first version joined within two seconds, before repair had made [a Synapse that had purged their parents](bugs/synapse-dropped-messages-after-a-purge.md) fetch them, and those messages were lost to it.
+  Now a resident that lacks a head of ours is sent a dummy event, and has a minute to take it. That event states a depth beyond the resident's heads: with its true depth Synapse fetched nothing, since it lay below the purge. To cite the old heads after the join instead would merge a stale state into the new one.
 - **One user joins again,** since the room still counts the others in.
 - **An older database keeps its told states.** To derive them anew would cut off all that follows a gap which has expired. Its outlived heads are kept behind their bridges as if they were parents of the missing parent.
 

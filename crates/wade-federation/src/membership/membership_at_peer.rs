@@ -29,6 +29,7 @@ pub(super) struct Terms {
     pub(super) version: RoomVersion,
     pub(super) auth_events: Vec<OwnedEventId>,
     pub(super) has_authoriser: bool,
+    pub(super) depth: u64,
 }
 
 impl Remote {
@@ -59,14 +60,18 @@ impl Terms {
         struct Template {
             auth_events: Vec<OwnedEventId>,
             content: Value,
+            #[serde(default)]
+            depth: Value,
         }
         let version = offer.room_version.as_ref().unwrap_or(&RoomVersionId::V1).try_into().ok()?;
-        let Template { auth_events, content } = serde_json::from_str(offer.event.get()).ok()?;
+        let Template { auth_events, content, depth } =
+            serde_json::from_str(offer.event.get()).ok()?;
         let has_authoriser = content.get(AUTHORISER).is_some();
         (auth_events.len() <= MAX_AUTH_EVENTS).then_some(Self {
             version,
             auth_events,
             has_authoriser,
+            depth: depth.as_u64().unwrap_or(0).min(wade_graph::GREATEST_DEPTH),
         })
     }
 }

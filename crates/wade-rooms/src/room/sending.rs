@@ -171,6 +171,13 @@ impl Room {
         self.writer.call(|engine| engine.merge_heads(MilliSecondsSinceUnixEpoch::now())).await
     }
 
+    /// As [`merge_heads`](Self::merge_heads), but the event states a depth beyond `depth`, whatever its parents do.
+    pub async fn merge_heads_deeper_than(&self, depth: u64) -> Result<OwnedEventId> {
+        self.caught_up().await;
+        let now = MilliSecondsSinceUnixEpoch::now;
+        self.writer.call(move |engine| engine.merge_heads_deeper_than(depth, now())).await
+    }
+
     /// Has our next [merge](Self::merge_heads) cite an event that is a head for `witness` and not
     /// for us. Until then it does not count in our state.
     pub async fn add_uncounted_head(

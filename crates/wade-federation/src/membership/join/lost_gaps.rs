@@ -9,11 +9,14 @@ use std::{iter, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
 use rand::seq::IteratorRandom;
-use ruma::OwnedServerName;
+use ruma::{OwnedEventId, OwnedServerName};
 use tokio::time::{self, Instant};
-use wade_graph::{Event, Slot};
+use wade_graph::{Event, Graph, Slot};
 use wade_keys::Witnesses;
-use wade_resync::failure::Result;
+use wade_resync::{
+    failure::Result,
+    peer_client::{Copies, Question},
+};
 use wade_rooms::{Arrival, Room, View};
 use wade_store::joins::BegunJoin;
 use wade_tasks::{Backoff, joined, spawn, spawn_worker};
@@ -26,6 +29,11 @@ const BETWEEN_ROUNDS: Backoff = Backoff::new(Duration::from_secs(2), Duration::f
 const WHILE_IT_GROWS: Duration = Duration::from_secs(30);
 /// How long a peer's heads have to find their way back to the gap.
 const TO_TRACE_HEADS: Duration = Duration::from_secs(2);
+/// At how many of a peer's heads its state is asked for. One may be an event of ours that it has not merged yet.
+const MAX_HEADS: usize = 3;
+/// How long a resident has to take what our users have said, and how often it is asked meanwhile.
+const TO_HAND_OVER: Duration = Duration::from_mins(1);
+const BETWEEN_QUESTIONS: Duration = Duration::from_secs(1);
 
 impl Remote {
     pub(crate) async fn watch_lost_gaps(self) {
@@ -73,11 +81,73 @@ impl Remote {
         }
         let residents = Vec::from_iter(answers.into_iter().map(|(server, _)| server));
         tracing::warn!(room = %room.id(), ?residents, "the room has built on events that nobody serves");
-        // The room still counts our other users in, so one join is enough.
+        let Some(member) = self.member_to_join_again(&residents[0], room).await? else {
+            return Ok(());
+        };
+        if let Err(failure) = self.hand_over_our_events(&residents[0], room, &member).await {
+            tracing::warn!(room = %room.id(), "we cannot hand over our last events: {failure}");
+        }
+        // That may have taken long enough for a kick.
+        match self.member_to_join_again(&residents[0], room).await? {
+            Some(member) => self.join_past_gap(room, &member, residents).await,
+            None => Ok(()),
+        }
+    }
+
+    /// The room still counts our other users in, so one join is enough.
+    async fn member_to_join_again(
+        &self,
+        resident: &OwnedServerName,
+        room: &Room,
+    ) -> Result<Option<Arc<Event>>> {
         for member in our_members(room).await? {
-            if self.may_join_again(&residents[0], room, &member).await? {
-                return self.join_past_gap(room, &member, residents).await;
+            if self.may_join_again(resident, room, &member).await? {
+                return Ok(Some(member));
             }
+        }
+        Ok(None)
+    }
+
+    /// After the new join nothing of ours will cite our present heads, so `resident` must have them first.
+    /// Synapse drops a pushed event whose parents it has purged, but keeps one that it has fetched. So
+    /// they are followed by a dummy event, as deep as its own heads: it fetches no parents below its purge.
+    async fn hand_over_our_events(
+        &self,
+        resident: &OwnedServerName,
+        room: &Room,
+        member: &Event,
+    ) -> Result<()> {
+        let peer = self.peer_clients.source(room, resident.clone());
+        let peer = &peer;
+        let holds = |id: OwnedEventId| async move {
+            peer.ask(Question::Event(id, Copies::Any)).await.is_ok()
+        };
+        let list = |view: &View| -> Result<_> {
+            let (status, mut ours) = (view.status(), Vec::new());
+            for &head in &status.heads {
+                let head = view.event(head)?;
+                if head.sender().server_name() == status.us {
+                    ours.push(head.id().to_owned());
+                }
+            }
+            Ok(ours)
+        };
+        let mut lacks_any = false;
+        for head in room.read(list).await? {
+            lacks_any = lacks_any || !holds(head).await;
+        }
+        if !lacks_any {
+            return Ok(());
+        }
+        let MembershipAtPeer::Welcome(terms) =
+            self.regard(resident, room.id(), member.sender()).await
+        else {
+            return Ok(());
+        };
+        let dummy = room.merge_heads_deeper_than(terms.depth).await?;
+        let deadline = Instant::now() + TO_HAND_OVER;
+        while Instant::now() < deadline && !holds(dummy.clone()).await {
+            time::sleep(BETWEEN_QUESTIONS).await;
         }
         Ok(())
     }
@@ -108,9 +178,16 @@ impl Remote {
             return Ok(true);
         }
         let changes = room.cut_off_changes().await?;
-        let Some(head) = heads.first().filter(|_| !changes.is_empty()) else { return Ok(false) };
-        let state = peer.state_ids(head, FIRST_BYTE).await;
-        Ok(state.is_ok_and(|state| changes.iter().any(|it| state.named().contains(it))))
+        if changes.is_empty() {
+            return Ok(false);
+        }
+        for head in heads.iter().take(MAX_HEADS) {
+            let state = peer.state_ids(head, FIRST_BYTE).await;
+            if state.is_ok_and(|state| changes.iter().any(|it| state.named().contains(it))) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether `resident` has the user in by `member` too. To join again would undo a kick in the gap.

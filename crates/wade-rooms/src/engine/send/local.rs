@@ -262,6 +262,24 @@ impl Engine {
             depth: parents.iter().map(|parent| parent.depth()).max().unwrap_or(0) + 1,
             origin_server_ts: now,
         };
+        self.sign_citing(draft, citations)
+    }
+
+    /// `event`, which was built from `draft`, or one like it that is deeper than `depth`.
+    pub(super) fn deepen(&self, draft: &Draft, event: Verified, depth: u64) -> Result<Verified> {
+        if event.depth() > depth {
+            return Ok(event);
+        }
+        let citations = Citations {
+            prev_events: event.prev_events().to_vec(),
+            auth_events: event.auth_events().to_vec(),
+            depth: depth + 1,
+            origin_server_ts: event.origin_server_ts(),
+        };
+        self.sign_citing(draft, citations)
+    }
+
+    fn sign_citing(&self, draft: &Draft, citations: Citations) -> Result<Verified> {
         Ok(draft.sign(self.version, Some(&self.cache().id), &citations, &self.identity)?)
     }
 

@@ -49,6 +49,14 @@ pub(crate) fn moderators_in<G: Graph>(
 impl Engine {
     /// See [`crate::Room::merge_heads`].
     pub(crate) fn merge_heads(&mut self, now: MilliSecondsSinceUnixEpoch) -> Result<OwnedEventId> {
+        self.merge_heads_deeper_than(0, now)
+    }
+
+    pub(crate) fn merge_heads_deeper_than(
+        &mut self,
+        depth: u64,
+        now: MilliSecondsSinceUnixEpoch,
+    ) -> Result<OwnedEventId> {
         self.drop_uncounted_ancestors()?;
         let parents = self.parents_to_merge()?;
         let mut may_send = false;
@@ -58,7 +66,8 @@ impl Engine {
                 continue;
             }
             let draft = dummy_of(sender);
-            match self.build_after(&parents, &draft, now).and_then(|event| self.admit(event)) {
+            let built = self.build_after(&parents, &draft, now);
+            match built.and_then(|event| self.admit(self.deepen(&draft, event, depth)?)) {
                 Err(error @ Error::Unauthorized(_)) => refusal = error,
                 outcome => return outcome.map(|event| event.id().to_owned()),
             }
