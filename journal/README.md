@@ -146,4 +146,5 @@ is the machine's load average.
 - [Attacking each cure once](attacking-the-cures.md)
 - [The known wrong answers, and what became of each](the-wrong-answers.md)
 - [The bugs found since 5cb5c065, and what became of each](bugs-since-5cb5c065.md)
+- [The bugs that were known at 9ad26035, and which of them stay](the-closed-lists.md)
 - [The manual states the present, and each fact once](the-manual.md)

@@ -57,3 +57,20 @@ over a thousand children of keyless events, nearly all of which needed no state 
 **The question.** Does `storm` end now, with full state on all fifty within 90 s and the other four promises kept? On one machine `mute-senders` and `storm-small` do.
 But both passed their forerunners while the storm was broken. It has 70 real servers that need 160 cores, and what stopped it was machines of uneven speed. So it takes twenty machines of 8 cores.
 The seed is 96201, on which 29 of 50 were partial after seven minutes.
+
+It ran once, on `9f69e051` without link-time optimization, and cost 69,000 core-seconds. The scenario now has a notary, which the earlier storms lacked.
+
+| median and worst | `9ad26035` | `9f69e051` |
+|---|---|---|
+| the join returned | | 1.3, 2.2 s |
+| heard | | 2.1, 3.4 s; **1 late** |
+| first screen | | 4.0, 6.3 s; **49 late** |
+| full state | 29 of 50 partial after seven minutes | 30, 76 s |
+| visible everywhere, median and p99 | | 0.7, 3.9 s |
+| memory of the worst server | 666 MiB | 359 MiB, of which 277 private |
+
+**It ends.** `saved`, `partial`, `converge` and `order` held. `join` broke by the first screens, as in every earlier storm.
+
+- 48 had full state within 41 s. The other two shared one machine, and took 74 and 76 s. They had every chunk within 14 s, and then checked them for 44 s. So that machine was probably short of CPU.
+- The longest stall of one deliverable message was 135 s. That is not traced.
+- One storm is one draw of the machines, and none was as slow as those that showed the bug. `mute-senders` is the evidence for that case.

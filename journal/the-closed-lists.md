@@ -1,0 +1,63 @@
+# The bugs that were known at 9ad26035, and which of them stay
+
+**The problem.** Reviews of the release gave two closed lists of losses, leaks and wrong answers: some twenty-five of states, keys, gaps and load, and some sixty of clients, restores, Synapse and spaces.
+A row may stay only if no fix is possible, or if every cure breaks a weightier promise. Lack of time is no such reason, so the rows that are merely unfinished are apart. All outcomes here are model-labelled.
+
+The decisions have their own files: [derived states](derived-states.md), [disputes](disputed-states.md), [second-hand keys](second-hand-keys.md), [the join's parents](the-joins-parents-first.md),
+[the order of a timeline](the-order-of-a-timeline.md), [asking about invites](asking-about-invites.md), [a restore without its ledger](a-restore-without-its-ledger.md) and [backlogs under retention](backlogs-under-retention.md).
+
+## Rows that stay
+
+A reader who wrote none of the code has confirmed each reason. Those of the second half still have their expected failures, and are not yet among [the limits](../docs/design.md#the-limits) unless one is named.
+
+| outcome | why no rule can do better |
+|---|---|
+| A resident hides a leave or a ban, and our messages go to that server. | It looks like one that lists a member, and gets each message itself (P4). |
+| We let in a user whose ban all who answer have hidden. | A dead witness and a slow one look the same (limit 8). |
+| A ban lies wholly in a lost parent, or a message behind one misses a later server. | The parent may be harmless or not (P8). |
+| A dead or denied server's events have no key, and there is no notary. | The specification drops them (P3). |
+| An old auth event is forged behind an invented parent, or a leaver backdates a message. | The true event is the same bytes (P2). |
+| What a banned user truly said is hidden behind a lost event. | A backdated twin is the same bytes (P2). |
+| The only copy is on a plain server that does not name it. | It answers like one that never had it (P6). |
+| A message is hidden after its sender's join has lost, or it crossed a mute. | The specification's soft failure (P1). |
+| Two servers that put each other out keep their sides, flagged. | Otherwise an outsider could take a closed room (P11). |
+| A hostile member blanks a message on Synapse. | Synapse keeps the first copy (P10). |
+| Before version 11, a stripped redaction with a reason is not applied. | Synapse names its target by no route. |
+| Messages under a lost join never reach Synapse, if our state was partial. | It demands a state of which every copy is destroyed (limit 1). |
+| A withdrawn knock stays if its plain resident and all named servers have left. | Nobody is left who takes the leave. |
+| An invite stays if the inviter and all named servers are out of reach. | From outside, a moderator's ban and a powerless member's look the same. |
+| A join whose answer we reject shows in the room. | `send_join` adds it before it answers. |
+| A to-device message that a peer keeps refusing is overtaken. So is an event as a bridge recovers. | A refusal that will end looks like one that will not. |
+| A slow clock's message misses a sync, or a postdated one is news. | Each looks like an honest one from the other side of our join (P2, P12). |
+| A message's redaction that crosses a demotion applies where it came first. | No client can undo a redaction (ruling 25). |
+| A call's encrypted signalling marks the room as read. | It is the same bytes as a message. |
+| A write that the disk drops may go unnoticed. | The old page is whole and valid. |
+
+## Rows that are unfinished
+
+| | what is left |
+|---|---|
+| Walks that end at a bound | `Descent::Unknown` is not split. `MAX_REPLAYED`, `ASKED_FOR_AN_ACL`, `MOST_FETCHED`, `FEWEST_ASKED` and three uses of `MOST_DERIVED` [still decide](beyond-the-bounds.md). |
+| Guessed states | They are gone after our join. Beside it they remain, and settle by a timer. |
+| A redaction of state | It can still apply on some servers only, where a gap hides whether a removal crossed it. |
+| A witness's list of servers | It is asked for once, just after the join. |
+| Redactions | One of state that nobody pushes or cites is missed under retention. The current state is not withheld during an unfetched absence. A whole copy of old state that comes unasked is taken. |
+| Not begun | A redacted restricted join in version 8. Invented users' receipts under partial state. Rows that early builds hid. |
+| Messages that never reached a dozen plain peers | [It did not recur](what-was-withheld-is-still-owed.md) in six runs. Three losses with the same signs are fixed. |
+
+## What the fixes broke
+
+Every package passed its own tests. These showed only once all were merged, or when somebody else tried them on real servers.
+
+| | found by | outcome |
+|---|---|---|
+| Asking about every invite ended true ones: on an ACL's 403, and on a restored server's. | a trial on real servers | Fixed. |
+| Remembering a silence hid a healthy server's rooms behind one slow room. | the same | Fixed. |
+| Keeping a bridge's order makes its next event wait 36 s after three bad ones, where it waited 0.8. | the same | Open. |
+| Without second-hand keys, today's setting stood in for a stricter old one, and opened history. | a new seed | Fixed. |
+| Without them, a ban by a server that we cannot reach closes nothing. | a new seed | **Open.** |
+| Joining again past a gap that Synapse had purged left our messages uncited. | two stories | Fixed, unless the resident does not take them within a minute. |
+| Withholding blank copies cut Synapse off behind an event that it cannot store. | a test against Synapse | Fixed. |
+
+Three of these come from a rule that made the server believe less. Whatever it then leaves out must still close what it would have closed.
+The stories and the tests against Synapse are not in `cargo xtask quick`, and nothing else caught the last two.
