@@ -355,3 +355,31 @@ About 290 new seeds from 56000000 passed at `cb561e70`. With some of the fixes, 
 Of 1,500 seeds on the `profiling` build of `bc59dfa9`, with a stricter `saved` check, eight failed. None is traced to the end.
 57000297, 57000553, 57001109 and 57001381 leak a message. In 57000531 and 57000664 a message is not shown or not held, with nobody hostile.
 In 57000351 all servers differ from the oracle, and in 57001006 an unauthorized message is shown.
+
+## After rulings 31 and 32
+
+All ran on the profile of `cargo test`, with the audit that reads the interim flag. The sweeps are small, since the machine was shared.
+
+| build | seeds | failed |
+|---|---|---|
+| with disputes and second-hand keys, and still with told states across gaps | the usual 300 | 4 |
+| the same | from 61000000, stopped after some 340 | 4 |
+| with derived states too (`8260cb63`) | the usual 300 | 1 |
+| the same | 62000000..62000400 | 1 |
+| the same | 0..60, each with `built-on` and `lost-parents` | 0 |
+
+| seed | what happened | what became of it |
+|---|---|---|
+| 102, 61000092 | A change of state behind a destroyed parent kept the flag up for good. | Both pass with derived states. |
+| 299 | A banned server took a deceived member's state across a gap, and set its own ban aside. | It passes with derived states. |
+| 15 | A server bridged a branch from beside its join, and never fetched two messages of it. | It passes with derived states. We did not confirm that the cause is gone. |
+| 61000252 | A page of history was given states without a stricter setting that had no key, and a user read it. It failed on 8 schedules of 8, and on none of 16 at `9ad26035`. | Mended. |
+| 62000170 | A server could not reach a moderator's, and so had its key only second-hand. It went on without a ban, and sent its user's message to the banned server. It too failed on 8 of 8, and on none of 16 before. | Open. A keyless removal should close, though it does not count. |
+| 8, 296 | A server whose resident had hidden a removal relayed another's message to the removed server. In 8 an honest witness had been disputing that state for 20 s. The giver is inferred, since the log names no sender. | Open. |
+| 61000337 | A user read on a state that had been lied about. | Not traced. It passes on a later build. |
+| 61000189 | A server gave shared history to one whose lost join counted again. | Probably the check: it resolves only pairs of events, and here it takes three. Not changed. |
+
+For seed 8 we thought of withholding messages from a server whose members a disputing witness has as banned. We did not build it. A liar's dispute lasts for good in about one seed in 22,
+and could then keep messages from an honest server.
+
+That limit, `Disputed`, is wide: it asks only that the server with the flag was once lied to. It should ask that the liar still differs.
