@@ -20,9 +20,9 @@ use crate::{
 type Scenario = (&'static str, usize);
 
 const SMOKE: Scenario = ("smoke", 4);
-/// The longest first.
+/// The longest first. They run after the tests, whose load slows even the cores that they do not use.
 const SHORT_SCENARIOS: &[Scenario] =
-    &[("chaos-short", 4), ("falls-behind", 4), ("fanout-gaps", 4), ("wild-short", 4), SMOKE];
+    &[("chaos-short", 8), ("fanout-gaps", 8), ("falls-behind", 8), ("wild-short", 8)];
 /// Its 310 servers need the whole machine, and are not tried on fewer cores than this.
 const PEAK: Scenario = ("peak-300", 16);
 const FAILOVER_CORES: usize = 2;
@@ -64,13 +64,12 @@ pub(crate) fn test(scenarios: Scenarios) -> Result<()> {
         let lab = scope.spawn(|| phases.run("building the lab", lab::build).is_some());
         (build_beside_installing(&phases), lab.join().expect("a phase does not panic"))
     });
-    phases.run_jobs("tests and short scenarios", |isolation| {
+    phases.run_jobs("tests", |isolation| {
         let mut jobs = Vec::from(lints());
         let examples = cargo("test --locked --workspace --doc");
         jobs.push(Job::new("documentation", "examples", Needs::Share, examples));
-        let short = if scenarios == Scenarios::All { SHORT_SCENARIOS } else { &[SMOKE] };
-        for &(name, cores) in short.iter().filter(|_| has_lab) {
-            jobs.push(scenario(name, cores, isolation)?);
+        if has_lab {
+            jobs.push(scenario(SMOKE, isolation)?);
         }
         if scenarios == Scenarios::All && !suites.is_empty() {
             jobs.push(failovers(&suites, isolation)?);
@@ -78,9 +77,14 @@ pub(crate) fn test(scenarios: Scenarios) -> Result<()> {
         jobs.extend(plan::tests(&suites, Scope::Everything, &[], isolation)?);
         Ok(jobs)
     });
-    let ((peak, min_cores), cores) = (PEAK, cores()?.len());
-    if scenarios == Scenarios::All && has_lab && cores >= min_cores {
-        phases.run_jobs(peak, |isolation| Ok(vec![scenario(peak, cores, isolation)?]));
+    if scenarios == Scenarios::All && has_lab {
+        phases.run_jobs("short scenarios", |isolation| {
+            SHORT_SCENARIOS.iter().map(|&short| scenario(short, isolation)).collect()
+        });
+        let ((peak, min_cores), cores) = (PEAK, cores()?.len());
+        if cores >= min_cores {
+            phases.run_jobs(peak, |isolation| Ok(vec![scenario((peak, cores), isolation)?]));
+        }
     }
     phases.end()
 }
@@ -99,7 +103,7 @@ fn lints() -> [Job; 2] {
         .map(|(name, command)| Job::new("lints", name, Needs::Share, command))
 }
 
-fn scenario(name: &str, cores: usize, isolation: &Isolation) -> Result<Job> {
+fn scenario((name, cores): Scenario, isolation: &Isolation) -> Result<Job> {
     let command = isolation.apart(lab::scenario(name)?);
     Ok(Job::new("scenarios", name, Needs::OwnCores(cores), command))
 }

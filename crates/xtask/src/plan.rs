@@ -49,6 +49,7 @@ const TIMED: &[&str] = &[
     "a_peer_that_never_tells_a_state_does_not_hold_up_the_first_page",
     "a_rejoin_is_told_to_ask_again_if_one_resident_is_behind",
     "a_repeated_knock_that_crosses_a_leave_is_shown_as_the_room_has_it",
+    "a_restored_server_signs_only_once_it_has_its_own_events",
     "a_send_does_not_wait_for_a_silent_peer",
     "a_silent_peer_is_given_its_ten_seconds_only_once",
     "an_invite_that_loses_to_its_senders_ban_ends_though_we_are_not_in_the_room",
