@@ -8,14 +8,14 @@ The decisions have their own files: [derived states](derived-states.md), [disput
 
 ## Rows that stay
 
-A reader who wrote none of the code has confirmed each reason. Those of the second half still have their expected failures, and are not yet among [the limits](../docs/design.md#the-limits) unless one is named.
+A reader who wrote none of the code checked each reason. Three did not hold as first written, and what could be cured of them is now among the unfinished rows. Those of the second half still have their expected failures, and are not yet among [the limits](../docs/design.md#the-limits) unless one is named.
 
 | outcome | why no rule can do better |
 |---|---|
 | A resident hides a leave or a ban, and our messages go to that server. | It looks like one that lists a member, and gets each message itself (P4). |
 | We let in a user whose ban all who answer have hidden. | A dead witness and a slow one look the same (limit 8). |
 | A ban lies wholly in a lost parent, or a message behind one misses a later server. | The parent may be harmless or not (P8). |
-| A dead or denied server's events have no key, and there is no notary. | The specification drops them (P3). |
+| A dead or denied server's events are dropped if they have no key, and there is no notary. | The specification drops them (P3). |
 | An old auth event is forged behind an invented parent, or a leaver backdates a message. | The true event is the same bytes (P2). |
 | What a banned user truly said is hidden behind a lost event. | A backdated twin is the same bytes (P2). |
 | The only copy is on a plain server that does not name it. | It answers like one that never had it (P6). |
@@ -23,15 +23,14 @@ A reader who wrote none of the code has confirmed each reason. Those of the seco
 | Two servers that put each other out keep their sides, flagged. | Otherwise an outsider could take a closed room (P11). |
 | A hostile member blanks a message on Synapse. | Synapse keeps the first copy (P10). |
 | Before version 11, a stripped redaction with a reason is not applied. | Synapse names its target by no route. |
-| Messages under a lost join never reach Synapse, if our state was partial. | It demands a state of which every copy is destroyed (limit 1). |
+| Messages under a lost join never reach Synapse unless we have full state and hold the join's sole parent, which is a message. | It demands a state of which every copy is destroyed (limit 1). |
 | A withdrawn knock stays if its plain resident and all named servers have left. | Nobody is left who takes the leave. |
 | An invite stays if the inviter and all named servers are out of reach. | From outside, a moderator's ban and a powerless member's look the same. |
 | A join whose answer we reject shows in the room. | `send_join` adds it before it answers. |
 | A to-device message that a peer keeps refusing is overtaken. So is an event as a bridge recovers. | A refusal that will end looks like one that will not. |
-| A slow clock's message misses a sync, or a postdated one is news. | Each looks like an honest one from the other side of our join (P2, P12). |
+| A postdated message is news. | It looks like an honest one from the other side of our join (P2, P12). |
 | A message's redaction that crosses a demotion applies where it came first. | No client can undo a redaction (ruling 25). |
 | A call's encrypted signalling marks the room as read. | It is the same bytes as a message. |
-| A write that the disk drops may go unnoticed. | The old page is whole and valid. |
 
 ## Rows that are unfinished
 
@@ -42,6 +41,9 @@ A reader who wrote none of the code has confirmed each reason. Those of the seco
 | A redaction of state | It can still apply on some servers only, where a gap hides whether a removal crossed it. |
 | A witness's list of servers | It is asked for once, just after the join. |
 | Redactions | One of state that nobody pushes or cites is missed under retention. The current state is not withheld during an unfetched absence. A whole copy of old state that comes unasked is taken. |
+| A keyless change of state after our join | Dropping it is a limit. That the state is then not flagged is not. |
+| A slow clock's message that misses a sync | Ruling 34 is not built. |
+| A write that the disk drops unnoticed | The old page is whole and valid, but a tree of checksums would show it. That is a cost, and no impossibility. |
 | Not begun | A redacted restricted join in version 8. Invented users' receipts under partial state. Rows that early builds hid. |
 | Messages that never reached a dozen plain peers | [It did not recur](what-was-withheld-is-still-owed.md) in six runs. Three losses with the same signs are fixed. |
 
