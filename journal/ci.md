@@ -18,7 +18,7 @@ This is one run of the first pool, on a machine whose load average was 140 to 25
 | all the rest | 775 | 210 |
 
 That is 190 minutes of one core. The builds and installers took 100 more, with the dependencies already built. With those, PostgreSQL and the short scenarios it is about 370, or under 12 minutes of 32 cores.
-`peak-300` fills the machine for about 7. **So the floor is 18 to 19 minutes, and the goal of 14 is out of reach** unless the work shrinks. The whole has not been timed on a quiet machine.
+`peak-300` fills the machine for about 7. **So the floor is 18 to 19 minutes, and the goal of 14 is out of reach** unless the work shrinks.
 
 ## The design
 
@@ -26,7 +26,8 @@ That is 190 minutes of one core. The builds and installers took 100 more, with t
 |---|---|---|
 | The installers run at once, beside both builds. | They mostly wait for downloads. | 4 minutes |
 | Each test is a process, in one pool. | No stage idles while another is behind. Each test has its own time and output. | 8 minutes |
-| What has a limit in seconds gets cores of its own, from half the machine. The short scenarios run there too. | They never needed the whole machine, only quiet cores. | 6 + 4 minutes |
+| What has a limit in seconds gets cores of its own, from half the machine. | It never needed the whole machine, only quiet cores. | 4 minutes |
+| The short scenarios run after the tests, two at a time, on eight cores each. | [Beside the tests](#the-first-whole-run) one was too slow. | 3 minutes |
 | The seeds and the engine's long random tests run on all cores at the lowest priority. | They have no clock, and are two fifths of the CPU. They fill what the timed tests leave. | 2 minutes |
 | Each test on PostgreSQL has its own server, copied from a template. | A hundred tests at once would outgrow a shared one. `initdb` takes 0.6 s of CPU, and a copy 0.04. | 11 minutes of one core |
 
@@ -55,3 +56,16 @@ In the overloaded run 6 of 4,788 failed. Two attacks broke their limits, on core
 The sixth was [a bug of the server](bugs/a-purges-late-leave-undid-a-new-join.md), which the whole logs showed at once.
 
 **A wrong guess.** `nice` was to keep that run out of others' way. With the kernel's automatic groups, it ranks only the processes of one session. The pool's jobs share a session, so it does work there.
+
+## The first whole run
+
+From a clean clone of `6693107e`, the builds and installers took 8:47, partly beside other work. The tests took 9:23, with the short scenarios among them. 4,974 passed and three failed.
+
+| failed | why | what was done |
+|---|---|---|
+| seed 8 | [a known leak](simulator-sweeps.md) | It is marked as expected. |
+| `a_restored_server_signs_only_once_it_has_its_own_events` | Its scripted peers were short of CPU, and missed the 10 s that the server gives them. | It has its own cores. |
+| `chaos-short` | A first send after an empty disk was heard after 3.01 s, of which 2.37 were spent in catching up. | The short scenarios run after the tests again. |
+
+The guess that four cores of its own make a scenario quiet was wrong, or at least untested. It has twenty servers, and shared the disk and the caches with some eighty tests. At `9ad26035` it had the whole machine.
+So that run was harder than the released check. But the server's margin is thin on any machine, and [that is not mended](lost-disks.md#the-first-send-in-fanout-gaps).
