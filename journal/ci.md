@@ -59,7 +59,7 @@ The sixth was [a bug of the server](bugs/a-purges-late-leave-undid-a-new-join.md
 
 ## The first whole run
 
-From a clean clone of `6693107e`, the builds and installers took 8:47, partly beside other work. The tests took 9:23, with the short scenarios among them. 4,974 passed and three failed.
+From a clean clone of `6693107e`, the builds and installers took 8:47, partly beside other work. The tests took 9:23, with the short scenarios among them. 4,974 passed and three failed. `peak-300` passed in 7:36, so the whole took 25:47.
 
 | failed | why | what was done |
 |---|---|---|

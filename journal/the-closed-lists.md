@@ -63,3 +63,19 @@ Every package passed its own tests. These showed only once all were merged, or w
 
 Three of these come from a rule that made the server believe less. Whatever it then leaves out must still close what it would have closed.
 The stories and the tests against Synapse are not in `cargo xtask quick`, and nothing else caught the last two.
+
+## What the fixes cost
+
+`9ad26035` and `6693107e` ran by turns on a quiet machine of 32 cores, with seeds 98121 to 98123. A figure in bold breaks the promise of 3 s.
+
+| | before | after |
+|---|---|---|
+| `lone-join`: speaks | 1.49, 2.34, 1.92 s | 1.55, 2.17, 2.14 s |
+| converses | **4.62, 3.62, 3.86 s** | **3.41, 3.05, 3.01 s** |
+| full state | 24.0, 28.9, 32.2 s | 26.5, 29.9, 33.2 s |
+| the joiner's CPU | 39, 50, 53 s | 42, 51, 55 s |
+| peak memory | 357, 342, 355 MiB | 366, 350, 366 MiB |
+| `storm-small`: converses, worst | **4.07**, 2.46, 2.83 s | **3.37**, 2.56, 2.33 s |
+| full state, worst | 23.3, 18.7, 18.0 s | 19.8, 18.0, 18.4 s |
+
+In each pair of `lone-join` the first screen came sooner, and full state 1 to 2.5 s later, for more CPU and memory. Neither change was traced to its cause. The first run waited longest for the machine, which may flatter its pair.
