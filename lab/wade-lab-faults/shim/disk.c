@@ -150,7 +150,14 @@ int ftruncate(int fd, off_t size) {
 }
 ALIAS(ftruncate64, ftruncate);
 
+static uint64_t steady_nanos(void) {
+    struct timespec now;
+    syscall(SYS_clock_gettime, CLOCK_MONOTONIC, &now);
+    return now.tv_sec * UINT64_C(1000000000) + now.tv_nsec;
+}
+
 static int sync_with(long call, int fd) {
+    uint64_t began = steady_nanos();
     char log[PATH_MAX];
     pthread_mutex_t *held = lock(fd, log);
     int result = 0;
@@ -160,6 +167,7 @@ static int sync_with(long call, int fd) {
     } else {
         result = syscall(call, fd);
     }
+    control->nanos_in_fsync += steady_nanos() - began;
     if (held && result == 0) unlink(log);
     return unlock(held, result);
 }

@@ -15,6 +15,7 @@ struct control {
     _Atomic uint64_t keeps_undo_log;
     _Atomic uint64_t models_fsync;
     _Atomic uint64_t fsync_nanos;
+    _Atomic uint64_t nanos_in_fsync;
     _Atomic uint64_t disk_full;
     _Atomic uint64_t refused_writes;
     _Atomic uint64_t loaded;

@@ -195,6 +195,11 @@ impl Server {
         self.process.as_ref().map(Process::waits_for_a_core).unwrap_or_default()
     }
 
+    /// Summed over its threads and its restarts.
+    pub fn time_in_fsync(&self) -> Duration {
+        Duration::from_nanos(self.control.get(Word::NanosInFsync))
+    }
+
     /// Sends SIGTERM, and SIGKILL after `grace`. A clean stop is one whose status is a success.
     pub async fn terminate(&mut self, grace: Duration) -> io::Result<ExitStatus> {
         let exit = self.live()?.terminate(grace).await?;

@@ -26,6 +26,7 @@ pub(crate) enum Word {
     KeepsUndoLog,
     ModelsFsync,
     FsyncNanos,
+    NanosInFsync,
     DiskFull,
     RefusedWrites,
     Loaded,

@@ -242,6 +242,7 @@ pub(crate) fn settings(part: &Part, template: &Template) -> toml::Table {
             federation.insert("name_servers".into(), vec![name_server.to_string()].into());
         }
     }
+    settings.extend(template.servers.log.clone().map(|levels| ("log".to_owned(), levels.into())));
     if part.role != Role::Resident && !template.servers.retention.is_empty() {
         settings.insert("retention".to_owned(), template.servers.retention.clone().into());
     }

@@ -136,6 +136,8 @@ pub(crate) struct Servers {
     /// The `[retention]` settings of each but the residents, which keep everything for the audit.
     #[serde(default)]
     pub(crate) retention: toml::Table,
+    /// The setting `log` of each.
+    pub(crate) log: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]

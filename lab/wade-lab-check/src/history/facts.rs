@@ -285,6 +285,18 @@ impl Usage {
     }
 }
 
+/// A finer sample of a joiner or a resident, which no promise reads. The counters are [`Usage`]'s.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Work {
+    pub server: String,
+    pub at: Time,
+    pub cpu_us: u64,
+    pub runnable_us: u64,
+    pub fsync_us: u64,
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+}
+
 /// What a resident sent to one storm's joiners, from their joins until they had full state.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Upload {

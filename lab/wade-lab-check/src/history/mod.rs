@@ -67,6 +67,7 @@ records!(
     Phase,
     Fault,
     Usage,
+    Work,
     Upload,
     StoredSet,
     Pdu,

@@ -28,6 +28,7 @@ pub(crate) struct History {
     pub phases: Vec<Phase>,
     pub faults: Vec<Fault>,
     pub usage: Vec<Usage>,
+    pub work: Vec<Work>,
     pub uploads: Vec<Upload>,
     pub pdus: Vec<Pdu>,
     pub sends: Vec<Sent>,
@@ -64,6 +65,7 @@ impl History {
                     Record::Phase(phase) => history.phases.push(phase),
                     Record::Fault(fault) => history.faults.push(fault),
                     Record::Usage(usage) => history.usage.push(usage),
+                    Record::Work(work) => history.work.push(work),
                     Record::Upload(upload) => history.uploads.push(upload),
                     Record::StoredSet(set) => history.store(set),
                     Record::Pdu(pdu) => history.pdus.push(pdu),
@@ -100,6 +102,7 @@ impl History {
         history.audits.sort_by_key(|audit| audit.at);
         history.faults.sort_by_key(|fault| fault.from);
         history.usage.sort_by_key(|usage| usage.at);
+        history.work.sort_by_key(|work| work.at);
         Ok(history)
     }
 

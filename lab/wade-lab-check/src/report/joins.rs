@@ -1,6 +1,6 @@
 //! Each join taken apart, and what the joins did to their residents' own users.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use serde::Serialize;
 
@@ -9,6 +9,7 @@ use super::{
     cost::{self, Role},
     latency,
     spread::{Samples, Spread},
+    time_spent::Activity,
 };
 use crate::{
     history::{Join, Sent, Time},
@@ -34,6 +35,9 @@ pub struct JoinFigures {
     pub received_mb: Option<f64>,
     pub peak_rss_mib: Option<f64>,
     pub disk_mb: Option<f64>,
+    pub until_conversing: Option<Activity>,
+    /// From when it conversed.
+    pub until_full: Option<Activity>,
 }
 
 impl JoinFigures {
@@ -41,8 +45,10 @@ impl JoinFigures {
         let Join { server, due, .. } = arrival.join;
         let took = |at: Option<Time>, unit: Duration| Some(at?.since(*due).div_duration_f64(unit));
         let samples: Vec<_> = case.history.usage.iter().filter(|it| it.server == *server).collect();
-        let cost = cost::cost(case, &samples, *due..arrival.full.unwrap_or(case.end));
+        let full = arrival.full.unwrap_or(case.end);
+        let cost = cost::cost(case, &samples, *due..full);
         let cost = cost.as_ref();
+        let conversed = speech.spoke().max(history_shown(case, arrival.join)).unwrap_or(case.end);
         Self {
             server: server.clone(),
             due_s: due.since(case.start).as_secs_f64(),
@@ -56,6 +62,8 @@ impl JoinFigures {
             received_mb: cost.and_then(|it| it.received_mb),
             peak_rss_mib: cost.map(|it| it.peak_rss_mib),
             disk_mb: cost.and_then(|it| it.disk_mb),
+            until_conversing: Activity::of(case, server, *due..conversed),
+            until_full: Activity::of(case, server, conversed..full),
         }
     }
 }
@@ -64,6 +72,12 @@ impl JoinFigures {
 pub(super) fn history_shown(case: &Case, join: &Join) -> Option<Time> {
     let screen = case.first_screen(join).filter(|screen| screen.outcome.is_ok());
     case.history.run.aims.history_within_ms.map(|_| screen.map_or(case.end, |screen| screen.done))
+}
+
+/// From the first join until the last joiner had full state.
+pub(super) fn joining(case: &Case, arrivals: &[Arrival]) -> Option<Range<Time>> {
+    let first = arrivals.iter().map(|it| it.join.due).min()?;
+    Some(first..arrivals.iter().map(|it| it.full.unwrap_or(case.end)).max()?)
 }
 
 /// How long the residents' own users waited for event IDs: before the first join, and from then until
@@ -77,9 +91,8 @@ pub struct Hospitality {
 
 impl Hospitality {
     pub(super) fn measure(case: &Case, arrivals: &[Arrival]) -> Option<Self> {
-        let first = arrivals.iter().map(|it| it.join.due).min()?;
-        let last = arrivals.iter().map(|it| it.full.unwrap_or(case.end)).max()?;
-        let [calm_ms, storm_ms] = [case.start..first, first..last].map(|span| {
+        let storm = joining(case, arrivals)?;
+        let [calm_ms, storm_ms] = [case.start..storm.start, storm].map(|span| {
             let wanted = |send: &Sent| {
                 span.contains(&send.due) && Role::of(&send.server, case) == Role::Resident
             };

@@ -7,6 +7,7 @@ mod latency;
 mod page;
 mod spread;
 mod table;
+mod time_spent;
 mod timeline;
 mod units;
 
@@ -19,6 +20,7 @@ pub use self::{
     cost::{Cost, Role},
     joins::{Hospitality, JoinFigures},
     spread::Spread,
+    time_spent::TimeSpent,
 };
 use self::{
     latency::Journey,
@@ -104,6 +106,7 @@ pub struct Report {
     pub failover_s: Option<Spread>,
     pub oracle: Confirmation,
     pub joins: Vec<JoinFigures>,
+    pub time_spent: Option<TimeSpent>,
     pub servers: Vec<Cost>,
 }
 
@@ -113,6 +116,7 @@ pub(crate) struct Measurements<'h> {
     arrivals: Vec<(Arrival<'h>, Option<Time>)>,
     joins: Vec<JoinFigures>,
     hospitality: Option<Hospitality>,
+    time_spent: Option<TimeSpent>,
     journeys: Vec<Journey>,
     speak: Samples,
     converse: Samples,
@@ -140,7 +144,7 @@ impl<'h> Measurements<'h> {
         // A user who had to be refused has no time to speak. The `join` promise times the refusal.
         let welcome = |it: &&Arrival| it.returned.is_some() || !case.is_barred(&it.join.user);
         let welcome = judgement.arrivals.iter().filter(welcome);
-        let (arrivals, joins): (Vec<_>, _) = welcome.map(take_apart).unzip();
+        let (arrivals, joins): (Vec<_>, Vec<_>) = welcome.map(take_apart).unzip();
         let (journeys, sends) =
             (latency::journeys(case, sightings), latency::sends(case, |_| true));
         let joined = arrivals.iter().map(|(it, _)| it).filter(|it| it.returned.is_some());
@@ -163,6 +167,8 @@ impl<'h> Measurements<'h> {
             overload: judgement.overload.clone(),
             catch_up: judgement.catch_up.clone(),
             hospitality: Hospitality::measure(case, &judgement.arrivals),
+            time_spent: joins::joining(case, &judgement.arrivals)
+                .map(|joining| TimeSpent::measure(case, &joins, joining)),
             arrivals,
             joins,
             journeys,
@@ -231,6 +237,7 @@ impl Report {
             failover_s: measured.failover.spread(SECOND),
             oracle,
             joins: measured.joins.clone(),
+            time_spent: measured.time_spent.clone(),
             servers,
         }
     }
@@ -366,7 +373,9 @@ impl fmt::Display for Report {
             let servers: Vec<_> = self.servers.iter().filter(|cost| cost.role == role).collect();
             costs.add_group(&format!("{role:?}"), &COSTS, &servers);
         }
-        write!(f, "\n{joins}{costs}")?;
+        write!(f, "\n{joins}")?;
+        self.time_spent.iter().try_for_each(|it| it.fmt(f))?;
+        costs.fmt(f)?;
         for (&promise, tally) in &self.findings.promises {
             let verdict = self.verdict(promise);
             writeln!(f, "{promise:<9}{verdict:<8}{}", units::counts(&tally.judged))?;

@@ -50,6 +50,12 @@ pub(crate) fn page(case: &Case, report: &Report, measured: &Measurements) -> Str
                 @if let Some(timeline) = timeline(case, measured) { h2 { "What happened" } (timeline) }
                 (latencies(measured))
                 (joins(&report.joins))
+                @if let Some(spent) = &report.time_spent {
+                    details.card {
+                        summary { "Where the joins' time went" }
+                        @for table in spent.tables() { (table.markup()) }
+                    }
+                }
                 (costs(&report.servers))
                 (setting(case, report))
             }

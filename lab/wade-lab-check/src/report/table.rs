@@ -32,6 +32,13 @@ pub(super) const JOINS: [Column<JoinFigures>; 10] = [
     ("Disk", "MB", |join| join.disk_mb),
 ];
 
+/// By nearest rank, so always one of the figures.
+pub(super) fn rank(figures: impl Iterator<Item = f64>, percent: usize) -> Option<f64> {
+    let mut all = Vec::from_iter(figures);
+    all.sort_by(f64::total_cmp);
+    all.get((all.len() * percent).div_ceil(100).checked_sub(1)?).copied()
+}
+
 /// Its first row is the headings.
 pub(super) struct Table(Vec<Vec<String>>);
 
@@ -51,11 +58,9 @@ impl Table {
             return items.iter().for_each(|item| self.add(name.to_owned(), columns, item));
         }
         for (which, percent) in [("median", 50), ("worst", 100)] {
-            let figures = columns.iter().map(|(_, _, figure)| {
-                let mut all: Vec<f64> = items.iter().filter_map(|item| figure(item)).collect();
-                all.sort_by(f64::total_cmp);
-                all.get((all.len() * percent).div_ceil(100).checked_sub(1)?).copied()
-            });
+            let figures = columns
+                .iter()
+                .map(|(_, _, figure)| rank(items.iter().filter_map(|item| figure(item)), percent));
             self.push(format!("{name}, {which} of {}", items.len()), figures);
         }
     }

@@ -134,6 +134,28 @@ fn each_join_is_taken_apart_and_a_joiner_is_charged_only_until_it_is_full() {
 }
 
 #[test]
+fn a_joiners_time_is_split_into_computing_and_waiting() {
+    let mut story = Story::honest();
+    let (server, due) = (story.joins[0].server.clone(), story.joins[0].due);
+    // Idle for a second, and then on two cores. It converses at 0.55 s, and is full at 6 s.
+    for tenth in 0..100_u64 {
+        let at = due + std::time::Duration::from_millis(100 * tenth);
+        let (cpu_us, fsync_us) = (200_000 * tenth.saturating_sub(10), 5_000 * tenth);
+        let work = Work { server: server.clone(), at, cpu_us, fsync_us, ..Work::default() };
+        story.more.push(work.into());
+    }
+    let spent = story.judge().time_spent.unwrap();
+    let figures = Vec::from_iter(spent.activities.iter().map(|(_, it)| {
+        format!(
+            "{:.2} {:.2} {:.0} {:.0}",
+            it.lasted_s, it.cores, it.fsync_percent, it.waiting_percent
+        )
+    }));
+    assert_eq!(figures, ["0.55 0.00 5 100", "5.45 1.83 5 8"]);
+    assert_eq!(spent.steps.last().map(|it| (it.step, it.last_ms)), Some(("Full state", 6000.0)));
+}
+
+#[test]
 fn the_page_stands_alone_and_escapes_what_it_quotes() {
     let page = written(&Story::honest(), "report.html");
     assert!(page.contains("All five promises held") && page.contains("&lt;story&gt;"));

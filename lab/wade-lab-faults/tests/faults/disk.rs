@@ -22,6 +22,15 @@ async fn power_loss_drops_commits_that_were_not_synced() {
 }
 
 #[tokio::test]
+async fn the_time_in_fsync_is_counted() {
+    let each = Duration::from_millis(2);
+    let subject = Subject::with(Limits::default(), Fsync::Takes(each)).await;
+    let before = subject.server.time_in_fsync();
+    subject.tell("commit 10");
+    assert!(subject.server.time_in_fsync() - before >= 10 * each);
+}
+
+#[tokio::test]
 async fn a_kill_alone_drops_nothing() {
     let mut subject = after_commits("OFF").await;
     subject.server.kill().await.unwrap();

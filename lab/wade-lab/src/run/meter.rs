@@ -16,10 +16,16 @@ use wade_lab_faults::{HostId, Status, folder_bytes};
 use super::{
     Lab,
     joiner::{Arrival, Step},
+    work,
 };
 use crate::plan::Role;
 
+/// In one task, so that neither finds a process locked by the other.
 pub(super) async fn sample(lab: Arc<Lab>) {
+    tokio::join!(sample_usage(&lab), work::sample(&lab));
+}
+
+async fn sample_usage(lab: &Lab) {
     let mut seconds = tokio::time::interval(Duration::from_secs(1));
     seconds.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     let (mut mourned, mut starvation) = (HashSet::new(), HashMap::<_, Starvation>::new());
@@ -60,15 +66,15 @@ pub(super) async fn sample(lab: Arc<Lab>) {
     }
 }
 
-/// How long a server has been kept from running: of each second, its worst-served thread's wait.
+/// How long a server has been kept from running: between two samples, its worst-served thread's wait.
 #[derive(Default)]
-struct Starvation {
-    total: Duration,
+pub(super) struct Starvation {
+    pub(super) total: Duration,
     by_thread: HashMap<OsString, Duration>,
 }
 
 impl Starvation {
-    fn update(&mut self, now: HashMap<OsString, Duration>) {
+    pub(super) fn update(&mut self, now: HashMap<OsString, Duration>) {
         let before = |thread| self.by_thread.get(thread).copied().unwrap_or_default();
         let waits = now.iter().map(|(thread, wait)| wait.saturating_sub(before(thread)));
         self.total += waits.max().unwrap_or_default();

@@ -24,6 +24,7 @@ mod sockets;
 mod stages;
 mod untold;
 mod upsets;
+mod work;
 
 use std::{collections::BTreeMap, sync::Arc};
 
