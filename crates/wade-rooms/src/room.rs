@@ -151,6 +151,20 @@ impl Room {
         self.cache.store.read(move |_| read(&view)).await
     }
 
+    /// Runs a short `read` while the writer stands still, so that the status and the disk are of one moment.
+    pub async fn read_between_commits<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&View) -> T + Send + 'static,
+    ) -> Result<T> {
+        let room = self.clone();
+        self.writer.call_first(move |_| Ok(read(&room.view()))).await
+    }
+
+    /// Whether events may be pending on disk, which the status shows only a moment later.
+    pub fn may_have_pending(&self) -> bool {
+        self.writer.is_status_behind() || self.status.borrow().pending > 0
+    }
+
     pub(crate) fn writer(&self) -> &Queue {
         &self.writer
     }

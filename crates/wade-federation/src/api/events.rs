@@ -44,9 +44,10 @@ pub(crate) async fn event(
         let now = MilliSecondsSinceUnixEpoch::now();
         event::Response::new(us.server_name.clone(), now, pdu.json().to_owned())
     };
-    // First, since an event goes from the spool to its room and never back.
+    // In the order in which an event moves: spooled, pending, stored.
     let hash = EventHash::of(&event_id).ok_or_else(unknown)?;
     let spooling = store.read(move |store| store.room_spooling(hash)).await?;
+    let with_pending = Vec::from_iter(rooms.shared_with(&origin).filter(Room::may_have_pending));
     let mut denial = unknown();
     let mut candidates = rooms.with_event(&event_id).await.map_err(MatrixError::internal)?;
     if candidates.is_empty() {
@@ -55,7 +56,7 @@ pub(crate) async fn event(
             return Ok(answer(pdu));
         }
         // No index has the events that still wait for their auth events.
-        candidates.extend(rooms.shared_with(&origin).filter(|it| it.watch().borrow().pending > 0));
+        candidates = with_pending;
     }
     for room in candidates {
         match find_copy(&rooms, &room, &cross_checks, &origin, &event_id).await {
@@ -174,8 +175,8 @@ pub(crate) async fn missing_events(
     Ok(missing::Response::new(copies.iter().map(|copy| copy.json().to_owned()).collect()))
 }
 
-/// A page ends before a spooled event, or a message whose state we have yet to learn. If that is its first, the
-/// peer is to ask again.
+/// A page ends before an event that we have yet to store, or a message whose state we have yet to learn. If that
+/// is its first, the peer is to ask again.
 pub(crate) async fn backfill(
     (rooms, us, read_limiter, mode, blank_copies): (
         Rooms,
@@ -189,12 +190,12 @@ pub(crate) async fn backfill(
 ) -> wade_http::Result<backfill::Response> {
     from.truncate(MAX_EVENTS);
     let read = move |view: &View, server: &_| {
-        if is_any_only_spooled(view, &from)? {
+        if is_any_yet_to_be_stored(view, &from)? {
             return Err(wade_rooms::Error::PartialState.into());
         }
         let (mut pdus, mut rejected, mut stateless) = (Vec::new(), Vec::new(), None);
         let (mut cited, mut lacking) = (BTreeSet::from_iter(from.iter().cloned()), Vec::new());
-        let mut given = Vec::new();
+        let (mut given, mut withholds_any) = (Vec::new(), false);
         for event in walk_back(view, &from, HashSet::new(), limit)? {
             // What a page lacks, the peer takes for lost, and it goes on without.
             if view.is_withheld_for_now(server, &event)? {
@@ -210,6 +211,7 @@ pub(crate) async fn backfill(
             }
             cited.remove(event.id());
             cited.extend(event.prev_events().iter().cloned());
+            withholds_any |= copy.is_none();
             match copy {
                 Some(json) => {
                     pdus.push(json);
@@ -217,12 +219,12 @@ pub(crate) async fn backfill(
                 }
                 None => lacking.push(event.id().to_owned()),
             }
-            if is_any_only_spooled(view, event.prev_events())? {
+            if is_any_yet_to_be_stored(view, event.prev_events())? {
                 break;
             }
         }
         for id in cited {
-            if !is_any_only_spooled(view, slice::from_ref(&id))? && view.find(&id)?.is_none() {
+            if !is_any_yet_to_be_stored(view, slice::from_ref(&id))? && view.find(&id)?.is_none() {
                 lacking.push(id);
             }
         }
@@ -233,10 +235,18 @@ pub(crate) async fn backfill(
             backfill::Response { origin, origin_server_ts, pdus, rejected, lacking },
             given,
             stateless,
+            withholds_any,
         ))
     };
-    let read = read_as_member(&rooms, &room_id, &origin, read);
-    let (page, given, stateless) = read_limiter.in_turn(ReadKind::Small, read).await?;
+    let read = async {
+        let first = read_as_member(&rooms, &room_id, &origin, read.clone()).await?;
+        let (.., withholds_any) = first;
+        let Some(room) = rooms.get(&room_id).filter(|_| withholds_any) else { return Ok(first) };
+        // It takes several looks to tell "never" from "not yet", and a commit may have come between them.
+        let server = origin.clone();
+        room.read_between_commits(move |view| read(view, &server)).await?
+    };
+    let (page, given, stateless, _) = read_limiter.in_turn(ReadKind::Small, read).await?;
     if let Some(room) = rooms.get(&room_id) {
         refuse_blank(&blank_copies, &origin, &room, given).await?;
     }
@@ -250,10 +260,16 @@ pub(crate) async fn backfill(
     Ok(page)
 }
 
-/// Whether we have acknowledged one of `events`, and its room has yet to be given it.
-fn is_any_only_spooled(view: &View, events: &[OwnedEventId]) -> Result<bool> {
+/// Whether we have acknowledged one of `events`, and expect to store it soon.
+fn is_any_yet_to_be_stored(view: &View, events: &[OwnedEventId]) -> Result<bool> {
+    let (store, room) = (view.store(), view.number());
     for hash in events.iter().filter_map(|id| EventHash::of(id)) {
-        if !view.has(hash)? && view.store().room_spooling(hash)? == Some(view.number()) {
+        // In the order in which an event moves, so that it cannot slip between two looks.
+        if !view.has(hash)?
+            && (store.room_spooling(hash)? == Some(room)
+                || store.pending_event(room, hash)?.is_some()
+                    && !view.status().overdue.contains(&hash))
+        {
             return Ok(true);
         }
     }

@@ -171,7 +171,10 @@ impl View {
         }
         let store = &self.cache.store;
         let pending = EventHash::of(id).map(|hash| store.pending_event(self.cache.number, hash));
-        let Some(record) = pending.transpose()?.flatten() else { return Ok(None) };
+        let Some(record) = pending.transpose()?.flatten() else {
+            // It may have been stored since the first look.
+            return self.find(id)?.map_or(Ok(None), |event| self.copy_for(server, event));
+        };
         Ok(match self.share_unstored(server, &record.event)? {
             Share::Nothing | Share::Undecided => None,
             Share::Redacted => Some(Disclosed(record.event.redacted(self.version()))),

@@ -140,8 +140,11 @@ impl Queue {
     /// A position up to which the status, from now on, accounts for every commit of the room.
     pub(crate) fn published_until(&self, store: &Store) -> StreamPosition {
         let durable = store.position();
-        let is_behind = self.is_status_behind.load(Ordering::SeqCst);
-        if is_behind { StreamPosition::default() } else { durable }
+        if self.is_status_behind() { StreamPosition::default() } else { durable }
+    }
+
+    pub(crate) fn is_status_behind(&self) -> bool {
+        self.is_status_behind.load(Ordering::SeqCst)
     }
 }
 

@@ -137,6 +137,26 @@ async fn a_page_has_a_message_without_a_state(depth: u64) {
     );
 }
 
+/// Every event is pending for a moment before it is stored. This one stays so, for want of an auth event.
+#[tokio::test]
+async fn a_page_does_not_name_as_lacking_an_event_that_is_yet_to_be_stored() {
+    let world = World::new();
+    let (hub, author) = tokio::join!(world.wade(), Puppet::new(&world));
+    let ada = hub.user("ada").await;
+    let room = &ada.create_public_room().await;
+    let pen = Pen::of(&author, &hub, &ada, room).await.at_depth(10);
+    let welcome = ada.say(room, "Welcome").await;
+    let withheld = pen.event("m.room.power_levels", Some(""), json!({}), &welcome);
+    let message = pen.under_levels(&withheld).message("Acknowledged", &welcome);
+    push(&author, &hub, &[pdu(&message)]).await.ok();
+
+    let from = vec![message.id().to_owned()];
+    let request = wade_protocol::backfill::Request::new(room.parse().unwrap(), from, 10_u32.into());
+    let page = author.ask(hub.name(), request).await;
+
+    page.refused(403, "ORG.MATRIX.MSC3895_UNABLE_DUE_TO_PARTIAL_STATE");
+}
+
 /// The holder has long been shown its ban, and pushes nothing. The event's own server has lost it.
 #[tokio::test]
 async fn a_banned_server_is_asked_for_an_event_that_no_member_has() {
