@@ -99,6 +99,7 @@ is the machine's load average.
 - [A server that is behind must get cheaper for each event](falling-behind.md)
 - [A storm needs more delegates than six small witnesses](the-storm.md)
 - [What the promises come to at full size](runs-at-full-size.md)
+- [Where the main job's time goes](where-the-time-goes.md)
 - [A gap of any length closes](long-gaps.md)
 - [A pushed backlog waits on disk, and is taken in order](the-spool.md)
 - [One budget of memory, and few threads](one-budget-of-memory.md)
