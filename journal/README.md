@@ -70,6 +70,7 @@ is the machine's load average.
 - [The keys of dead servers](keys-of-dead-servers.md)
 - [Witnesses are never counted](whose-word-counts-for-a-key.md)
 - [A second-hand key gives no power](second-hand-keys.md)
+- [A change that a witness has closes, though it does not count](attested-changes.md)
 - [A state that a witness disputes is flagged, and the history decides](disputed-states.md)
 - [Of two pasts, the first stands](two-pasts.md)
 - [One way in for a peer's events](one-way-in.md)

@@ -33,7 +33,7 @@ If the result would change an entry that is older than where it began, it begins
 - **Why four events wide.** Each is a list from each witness, and 19 MB in the largest room. At the peak the graph is about a hundred wide.
 - **Why a list must be usable whole.** A state that we assemble leaves out what we reject, and a lie may be why we reject it. An honest witness would then be bound by a start that it never told.
 - **Who is heard afterwards.** Only a witness that had no part in the agreement. Otherwise a member could add its backdated join again after each replay.
-- **Bans meanwhile.** A ban that a witness shows and that does not pass is not taken. But we do not let that user in while the dispute lasts, as we did not before.
+- **Bans meanwhile.** A ban that a witness shows and that does not pass is not taken. But it [closes](attested-changes.md) while the dispute lasts, and we do not let that user in.
   Refusing all joins was the simpler rule, and would have let one witness close a room that has no other known resident.
 
 ## What failed

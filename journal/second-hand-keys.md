@@ -42,7 +42,7 @@ Those were debug builds on an overloaded machine, so they say nothing of the tim
 ## The price
 
 Without a notary, a room that rests on a dead moderator stays flagged for good, and a server that dies before we have its key loses its last events here. Synapse would refuse such a room.
-The same goes for a server that the operator denies. A change of state that we drop after our join for want of a key is logged, and does not flag the state yet.
+The same goes for a server that the operator denies. A change of state that we drop after our join for want of a key [still closes, and flags the state](attested-changes.md), if a witness has it.
 
 ## A leak that this uncovered
 

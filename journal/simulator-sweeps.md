@@ -374,12 +374,12 @@ All ran on the profile of `cargo test`, with the audit that reads the interim fl
 | 299 | A banned server took a deceived member's state across a gap, and set its own ban aside. | It passes with derived states. |
 | 15 | A server bridged a branch from beside its join, and never fetched two messages of it. | It passes with derived states. We did not confirm that the cause is gone. |
 | 61000252 | A page of history was given states without a stricter setting that had no key, and a user read it. It failed on 8 schedules of 8, and on none of 16 at `9ad26035`. | Mended. |
-| 62000170 | A server could not reach a moderator's, and so had its key only second-hand. It went on without a ban, and sent its user's message to the banned server. It too failed on 8 of 8, and on none of 16 before. | Open. A keyless removal should close, though it does not count. |
-| 8, 296 | A server whose resident had hidden a removal relayed another's message to the removed server. In 8 an honest witness had been disputing that state for 20 s. The giver is inferred, since the log names no sender. | Open. |
+| 62000170 | A server could not reach a moderator's, and so had its key only second-hand. It went on without a ban, and sent its user's message to the banned server. It too failed on 8 of 8, and on none of 16 before. | [Mended](attested-changes.md). |
+| 8, 296 | A server whose resident had hidden a removal relayed another's message to the removed server. In 8 an honest witness had been disputing that state for 20 s. The giver is inferred, since the log names no sender. | Seed 8 is [mended](attested-changes.md). |
 | 61000337 | A user read on a state that had been lied about. | Not traced. It passes on a later build. |
 | 61000189 | A server gave shared history to one whose lost join counted again. | Probably the check: it resolves only pairs of events, and here it takes three. Not changed. |
 
-For seed 8 we thought of withholding messages from a server whose members a disputing witness has as banned. We did not build it. A liar's dispute lasts for good in about one seed in 22,
+For seed 8 we thought of withholding messages from a server whose members a disputing witness has as banned. We did not build it then. A liar's dispute lasts for good in about one seed in 22,
 and could then keep messages from an honest server.
 
 That limit, `Disputed`, is wide: it asks only that the server with the flag was once lied to. It should ask that the liar still differs.

@@ -41,7 +41,6 @@ A reader who wrote none of the code checked each reason. Three did not hold as f
 | A redaction of state | It can still apply on some servers only, where a gap hides whether a removal crossed it. |
 | A witness's list of servers | It is asked for once, just after the join. |
 | Redactions | One of state that nobody pushes or cites is missed under retention. The current state is not withheld during an unfetched absence. A whole copy of old state that comes unasked is taken. |
-| A keyless change of state after our join | Dropping it is a limit. That the state is then not flagged is not. |
 | A slow clock's message that misses a sync | Ruling 34 is not built. |
 | A write that the disk drops unnoticed | The old page is whole and valid, but a tree of checksums would show it. That is a cost, and no impossibility. |
 | Not begun | A redacted restricted join in version 8. Invented users' receipts under partial state. Rows that early builds hid. |
@@ -57,7 +56,7 @@ Every package passed its own tests. These showed only once all were merged, or w
 | Remembering a silence hid a healthy server's rooms behind one slow room. | the same | Fixed. |
 | Keeping a bridge's order makes its next event wait 36 s after three bad ones, where it waited 0.8. | the same | Open. |
 | Without second-hand keys, today's setting stood in for a stricter old one, and opened history. | a new seed | Fixed. |
-| Without them, a ban by a server that we cannot reach closes nothing. | a new seed | **Open.** |
+| Without them, a ban by a server that we cannot reach closes nothing. | a new seed | [Fixed](attested-changes.md). |
 | Joining again past a gap that Synapse had purged left our messages uncited. | two stories | Fixed, unless the resident does not take them within a minute. |
 | Withholding blank copies cut Synapse off behind an event that it cannot store. | a test against Synapse | Fixed. |
 

@@ -82,6 +82,10 @@ impl Prefix {
         Slot(bytes).server()
     }
 
+    pub fn first_slot(&self) -> Slot {
+        Slot(self.bytes)
+    }
+
     pub fn contains(&self, slot: &Slot) -> bool {
         self.covers(&Self::from(*slot))
     }

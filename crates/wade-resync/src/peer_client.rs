@@ -9,6 +9,7 @@ mod handover;
 mod heads;
 mod history;
 mod keyless_ancestors;
+mod keyless_changes;
 mod loading;
 mod lost_events;
 mod outliers;

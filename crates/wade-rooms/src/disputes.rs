@@ -8,9 +8,9 @@ use std::{
     sync::Arc,
 };
 
-use ruma::{OwnedServerName, ServerName, UserId};
+use ruma::{OwnedServerName, ServerName};
 use serde::{Deserialize, Serialize};
-use wade_graph::{Change, EventIndex, Graph, Slot};
+use wade_graph::{Change, EventIndex, Graph};
 
 /// Where one witness stands on one told state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,8 +29,6 @@ pub struct Disputes {
     open: Arc<BTreeMap<EventIndex, BTreeMap<OwnedServerName, Dispute>>>,
     /// The states that follow from an earlier one, each with the witnesses that told us that one.
     settled: Arc<BTreeMap<EventIndex, BTreeSet<OwnedServerName>>>,
-    /// The users whom a witness has banned in a state that is disputed, where we have not.
-    bans: Arc<BTreeSet<Slot>>,
 }
 
 impl Disputes {
@@ -51,22 +49,6 @@ impl Disputes {
         self.open.get(&event)?.get(witness).copied()
     }
 
-    pub fn may_ban(&self, user: &UserId) -> bool {
-        self.bans.contains(&Slot::member(user))
-    }
-
-    /// They are forgotten with the last dispute.
-    pub(crate) fn note_bans(&mut self, bans: impl IntoIterator<Item = Slot>) {
-        Arc::make_mut(&mut self.bans).extend(bans);
-        self.forget_bans_if_over();
-    }
-
-    fn forget_bans_if_over(&mut self) {
-        if self.is_empty() {
-            self.bans = Arc::default();
-        }
-    }
-
     /// The witnesses whose own word on an earlier state has decided the one before `event`.
     pub(crate) fn parties(&self, event: EventIndex) -> Option<&BTreeSet<OwnedServerName>> {
         self.settled.get(&event)
@@ -79,7 +61,6 @@ impl Disputes {
         all.remove(witness);
         all.extend(to.map(|dispute| (witness.to_owned(), dispute)));
         open.extend((!all.is_empty()).then_some((event, all)));
-        self.forget_bans_if_over();
     }
 
     /// A peer's word has changed the state before `event`, so the other `witnesses` may no longer agree.
@@ -102,7 +83,6 @@ impl Disputes {
 
     pub(crate) fn forget(&mut self, event: EventIndex) {
         Arc::make_mut(&mut self.open).remove(&event);
-        self.forget_bans_if_over();
         Arc::make_mut(&mut self.settled).remove(&event);
     }
 }

@@ -31,6 +31,8 @@ pub enum Interim {
     Disputed,
     /// Some event uses power under a key that neither its owner nor a notary has given.
     UnprovenPower,
+    /// A witness has a change of state since our join that uses power, and that no key verifies.
+    KeylessChange,
     /// One witness says that some power levels were redacted, and the others have yet to be asked.
     ClaimedRedaction,
 }
@@ -54,6 +56,7 @@ impl Status {
             (Interim::AwaitedWitness, self.awaits_witnesses),
             (Interim::Disputed, !self.disputes.is_empty()),
             (Interim::UnprovenPower, self.unproven_power().next().is_some()),
+            (Interim::KeylessChange, self.attested.flags_the_state()),
             (Interim::ClaimedRedaction, self.has_unweighed_claim()),
         ];
         let is_full = !self.state.is_partial();

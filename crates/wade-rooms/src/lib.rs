@@ -21,6 +21,7 @@
 //! whose parents we do not follow. There a peer must supply the state.
 
 mod ancestry;
+mod attested;
 mod blocking;
 mod by_server;
 mod cache;
@@ -81,6 +82,7 @@ pub use wade_store::rooms::{
 pub use self::tests::play_random_room;
 pub use self::{
     ancestry::{Descent, long_walk::LongWalk},
+    attested::{Attested, AttestedChange},
     claimed_levels::{Claim, ClaimedLevels, HeardOnLevels},
     copy::{Difference, ListedState, RoomCopy},
     destinations::Destinations,

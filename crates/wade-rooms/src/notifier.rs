@@ -40,7 +40,9 @@ impl Notifier {
                 || now.destinations.changed_since(&before.destinations).next().is_some()
         });
         let may_send_more = |before: &Status| {
-            before.outbox_end != now.outbox_end || before.is_unwitnessed() != now.is_unwitnessed()
+            before.outbox_end != now.outbox_end
+                || before.is_unwitnessed() != now.is_unwitnessed()
+                || before.attested.lifted() != now.attested.lifted()
         };
         if may_reach_others || before.is_some_and(may_send_more) {
             self.deliveries.mark(room);
@@ -85,9 +87,11 @@ impl Notifier {
                 && before.is_comparable() == now.is_comparable()
                 && Arc::ptr_eq(&before.unchecked, &now.unchecked)
                 && before.disputes.is_empty() == now.disputes.is_empty()
+                && before.attested.is_empty() == now.attested.is_empty()
         };
         let has_checks = !now.unchecked.is_empty()
             || !now.disputes.is_empty()
+            || !now.attested.is_empty()
             || !now.power_to_prove.is_empty()
             || !now.claimed_levels.is_empty();
         if !now.state.is_partial() && has_checks && !before.is_some_and(is_known) {

@@ -6,7 +6,10 @@
 use ruma::events::StateEventType;
 use wade_graph::{Graph, Slot, State};
 
-use crate::restrictions::{Restrictions, is_stricter_setting, lets_anybody_join};
+use crate::{
+    Attested,
+    restrictions::{Restrictions, is_stricter_setting, lets_anybody_join},
+};
 
 /// Whether anybody may join, and we hold no history visibility stricter than `shared`, even one that is
 /// pending or has lost. Under partial state `current` may have a forgery, which `confirmed` has not.
@@ -14,8 +17,11 @@ pub(crate) fn is_open<G: Graph>(
     graph: &G,
     current: State,
     confirmed: State,
-    held: &Restrictions,
+    (held, attested): (&Restrictions, &Attested),
 ) -> Result<bool, G::Error> {
+    if attested.has_a_closing() {
+        return Ok(false);
+    }
     for state in [current].into_iter().chain((confirmed != current).then_some(confirmed)) {
         let rule = state.event(graph, Slot::of(StateEventType::RoomJoinRules))?;
         if rule.is_none_or(|it| !lets_anybody_join(&it)) || !shares_all_history(graph, state, held)?

@@ -112,6 +112,7 @@ pub struct Status {
     pub unproven: Arc<crate::Unproven>,
     pub(crate) power_to_prove: Arc<BTreeSet<EventIndex>>,
     pub(crate) restrictions: crate::restrictions::Restrictions,
+    pub attested: crate::Attested,
     pub(crate) seals: crate::seal::Seals,
     /// How many events wait for others.
     pub pending: usize,
@@ -191,6 +192,11 @@ impl Status {
     /// Whether the state is partial, or [awaits the witnesses](Self::awaits_witnesses).
     pub fn is_unwitnessed(&self) -> bool {
         self.state.is_partial() || self.awaits_witnesses
+    }
+
+    /// Whether some event that we withhold from a member may yet be given to it.
+    pub fn may_give_more(&self) -> bool {
+        self.is_unwitnessed() || self.attested.closes_anything()
     }
 
     /// Whether some events are [cut off](Self::cut_off), and we have a stake in the room.

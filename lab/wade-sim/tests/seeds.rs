@@ -3,11 +3,7 @@
 use std::{collections::BTreeMap, process::Command};
 
 /// Those of the usual seeds that meet an open bug on this build. Each must fail in just that way.
-const KNOWN_FAILURES: &[KnownFailure] = &[KnownFailure {
-    seed: 8,
-    words: "s5 was given the content of $wfN-psTK-s (m.room.message by @bob:s1), where history was shared, at 165.471s, on a state that a peer had lied about",
-    issue: "A server relays messages on such a state even while an honest witness",
-}];
+const KNOWN_FAILURES: &[KnownFailure] = &[];
 
 struct KnownFailure {
     seed: u64,

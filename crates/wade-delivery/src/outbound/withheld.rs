@@ -13,6 +13,8 @@ use wade_rooms::{OutboxIndex, Status};
 pub(super) enum Certainty {
     Partial,
     Unwitnessed,
+    /// Witnesses have restrictions that we cannot count. So many others have been lifted.
+    Attested(u64),
     #[default]
     Witnessed,
 }
@@ -22,6 +24,7 @@ impl Certainty {
         match (status.state.is_partial(), status.is_unwitnessed()) {
             (true, _) => Self::Partial,
             (false, true) => Self::Unwitnessed,
+            _ if status.attested.closes_anything() => Self::Attested(status.attested.lifted()),
             (false, false) => Self::Witnessed,
         }
     }

@@ -205,7 +205,7 @@ impl Driver {
 
 /// All in a status that peers may need to hear of.
 fn news_in(status: &Status) -> impl PartialEq + use<> {
-    let withholds = (status.state.is_partial(), status.awaits_witnesses);
+    let withholds = (status.state.is_partial(), status.awaits_witnesses, status.attested.lifted());
     (status.log_end, withholds, status.tips.clone(), status.removed.clone())
 }
 

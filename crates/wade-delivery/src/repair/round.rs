@@ -350,7 +350,9 @@ impl Round {
     async fn push(&self, heads: &[OwnedEventId], mut stretch: Range<LogIndex>) -> Result<Outcome> {
         // What is withheld until the witnesses are heard must be looked at again.
         let withholds = |view: &View| -> Result<_> {
-            Ok(view.status().awaits_witnesses || view.has_unsettled_guess()?)
+            Ok(view.status().awaits_witnesses
+                || view.status().attested.closes_anything()
+                || view.has_unsettled_guess()?)
         };
         let (mut outcome, mut has_taken_all) = (Outcome::Level, !self.room.read(withholds).await?);
         let acknowledged = stretch.start;

@@ -218,7 +218,7 @@ impl Resident {
         record_request(&self.rooms, room.id(), origin).await;
         check_version(&room, &request.ver)?;
         self.hear_witnesses_before_letting_in(&room, origin).await?;
-        check_no_ban_is_disputed(&room, user)?;
+        check_no_witness_objects(&room, user).await?;
         let content = restricted::vouch_for(&self.rooms, &room, user, us).await?;
         let event = self.template(&room, user, Membership::Join, content).await?;
         Ok(fast_join::Offer { room_version: Some(room.version().id()), event, key_hints: None })
@@ -270,7 +270,7 @@ impl Resident {
         }
         let user = event.sender.clone();
         if is_join {
-            check_no_ban_is_disputed(&room, &user)?;
+            check_no_witness_objects(&room, &user).await?;
         }
         if is_join && !room.read(move |view| view.is_joined(&user)).await? {
             require_caught_up(&room).await?;
@@ -294,9 +294,13 @@ impl Resident {
     }
 }
 
-/// A witness has shown a ban that only the history can bear out. Another resident can decide meanwhile.
-fn check_no_ban_is_disputed(room: &Room, user: &UserId) -> Result<()> {
-    if room.watch().borrow().disputes.may_ban(user) { Err(still_joining()) } else { Ok(()) }
+/// A witness has shown a ban or a closing that we cannot count. Another resident can decide meanwhile.
+async fn check_no_witness_objects(room: &Room, user: &UserId) -> Result<()> {
+    let (user, may_object) = (user.to_owned(), room.watch().borrow().attested.closes_anything());
+    match may_object && room.read(move |view| view.may_refuse(&user)).await? {
+        true => Err(still_joining()),
+        false => Ok(()),
+    }
 }
 
 fn check_version(room: &Room, supported: &[RoomVersionId]) -> Result<()> {

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use ruma::{EventId, api::federation::event::get_event};
-use wade_graph::{EventHash, Unverified};
+use wade_graph::{EventHash, Pdu, Unverified};
 use wade_keys::verify;
 use wade_rooms::Unstorable;
 
@@ -17,8 +17,13 @@ use crate::failure::Result;
 const MOST_IN_A_TURN: usize = 1024;
 
 impl PeerClient {
-    /// The keyless `event` and those of its server that lead straight to it, as if they were one.
-    pub(super) async fn with_keyless_ancestors(&self, event: &Unverified) -> Result<Unstorable> {
+    /// The keyless `event` and those of its server that lead straight to it, as if they were one. With that
+    /// come the changes of state among them.
+    pub(super) async fn with_keyless_ancestors(
+        &self,
+        event: &Unverified,
+    ) -> Result<(Unstorable, Vec<Pdu>)> {
+        let mut changes = vec![event.claimed().clone()];
         let mut run = Unstorable { parents: Vec::new(), is_change: event.listed().is_some() };
         let (mut unvisited, mut seen) = (event.claimed().prev_events().to_vec(), BTreeSet::new());
         while let Some(id) = unvisited.pop() {
@@ -28,11 +33,14 @@ impl PeerClient {
             let ancestor = if may_be_passed { self.keyless_like(event, &id).await } else { None };
             // The room gives a change of state its own time, which a message has not had.
             match ancestor.filter(|it| run.is_change || it.listed().is_none()) {
-                Some(ancestor) => unvisited.extend_from_slice(ancestor.claimed().prev_events()),
+                Some(ancestor) => {
+                    unvisited.extend_from_slice(ancestor.prev_events());
+                    changes.extend(ancestor.listed().map(|_| ancestor.claimed().clone()));
+                }
                 None => run.parents.push(id),
             }
         }
-        Ok(run)
+        Ok((run, changes))
     }
 
     /// The event `id`, if it claims the same server as `other` and is refused too.

@@ -109,17 +109,24 @@ impl PeerClient {
         search: KeySearch,
     ) -> Result<()> {
         let needed_as = self.room.watch().borrow().missing.get(id).map(|it| it.needed_as);
-        if needed_as.is_some_and(|needed_as| needed_as != NeededAs::Hole)
+        let is_awaited = needed_as.is_some_and(|needed_as| needed_as != NeededAs::Hole);
+        let has_failed = search == KeySearch::Failed;
+        if (is_awaited || has_failed)
             && let Ok(event) = verify::parse(self.room.version(), self.room.id(), pdu)
             && event.id() == id
+            && (is_awaited || event.listed().is_some())
             && let [Err(why)] =
                 &self.clients.verifier.check(&self.way_in(), vec![event.clone()])[..]
-            && (search == KeySearch::Failed || matches!(why, Refused::KeyUnavailable { .. }))
-            && self.room.report_keyless(id.to_owned(), search).await?
-            && search == KeySearch::Failed
+            && (has_failed || matches!(why, Refused::KeyUnavailable { .. }))
         {
-            let run = self.with_keyless_ancestors(&event).await?;
-            self.room.pass_through(id.to_owned(), run).await?;
+            if is_awaited && self.room.report_keyless(id.to_owned(), search).await? && has_failed {
+                let (run, changes) = self.with_keyless_ancestors(&event).await?;
+                if self.attest(changes, Some(event.hash())).await? {
+                    self.room.pass_through(id.to_owned(), run).await?;
+                }
+            } else if has_failed {
+                self.attest(vec![event.claimed().clone()], None).await?;
+            }
         }
         Ok(())
     }

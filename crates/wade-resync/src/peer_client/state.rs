@@ -200,7 +200,7 @@ impl PeerClient {
         }
         Ok(self
             .room
-            .note_dispute(event, self.server.clone(), dispute, comparison.unproven_bans.clone())
+            .note_dispute(event, self.server.clone(), dispute, comparison.restrictions.clone())
             .await?)
     }
 

@@ -16,7 +16,7 @@ use rand::seq::IteratorRandom;
 use ruma::{EventId, OwnedEventId, OwnedServerName, events::StateEventType};
 use tokio::time;
 use wade_graph::{
-    EventHash, FullState, HistoryVisibility, Listed, Pdu, Slot, Unverified, Verified,
+    EventHash, FullState, HistoryVisibility, Listed, Membership, Pdu, Slot, Unverified, Verified,
 };
 use wade_keys::{Route, Witnesses};
 use wade_rooms::{Credence, Lacking, StateIds};
@@ -35,7 +35,7 @@ const BYTES_FOR_SEEKING: usize = 1024;
 const LOOKED_AT_REPEATEDLY: usize = 1_000;
 const MEMBERS_ASKED: usize = 3;
 /// How long a witness may be out of reach, before we do without an event that it may have.
-const SILENCE: Duration = Duration::from_mins(2);
+pub(super) const SILENCE: Duration = Duration::from_mins(2);
 const REQUESTS_AT_ONCE: usize = 8;
 /// How many witnesses are asked for a better copy of an event.
 pub(super) const WITNESSES_ASKED: usize = 3;
@@ -54,7 +54,7 @@ impl KeylessSince {
         self.age(event) >= PATIENCE
     }
 
-    fn age(&self, event: EventHash) -> Duration {
+    pub(super) fn age(&self, event: EventHash) -> Duration {
         let mut all = self.0.lock();
         if all.len() == MAX_REMEMBERED {
             all.clear();
@@ -72,11 +72,15 @@ struct Causes {
     /// The strictest history visibility that one of the `keyless` sets. An event's ID covers that.
     setting: Option<HistoryVisibility>,
     unserved: Vec<EventHash>,
+    /// Those of the `keyless` that are no user's own join.
+    changes: Vec<Pdu>,
 }
 
 impl Causes {
     fn add_keyless(&mut self, event: &Unverified) {
         self.keyless.extend(event.listed());
+        let is_join = event.claimed().membership() == Some(Membership::Join);
+        self.changes.extend((!is_join).then(|| event.claimed().clone()));
         self.setting = self.setting.into_iter().chain(setting_of(event.claimed())).min();
     }
 }
@@ -126,10 +130,14 @@ impl PeerClient {
             Lacking::Many if is_partial && self.route != Route::StateAtJoin => return Ok(Err(why)),
             Lacking::Many => self.room.read(move |view| view.not_held(&listed)).await?,
         };
-        let Some(Causes { sound, mut keyless, setting, unserved }) = self.causes(&lacking).await?
+        let Some(Causes { sound, mut keyless, setting, unserved, changes }) =
+            self.causes(&lacking).await?
         else {
             return Ok(Err(why));
         };
+        if !self.is_before_our_join && !self.attest(changes, None).await? {
+            return Ok(Err(why));
+        }
         let cited =
             BTreeSet::from_iter(sound.iter().flat_map(|event| event.auth_events().to_vec()));
         let weigh = |event: Listed| {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use ruma::OwnedServerName;
-use wade_graph::{EventIndex, Resolution, Slot, resolve};
+use wade_graph::{EventIndex, Graph, Pdu, Resolution, resolve};
 
 use super::Room;
 use crate::{
@@ -12,20 +12,24 @@ use crate::{
 };
 
 impl Room {
-    /// Records where `witness` stands on the state before `event`, and the `bans` that only it has there. `None` ends its dispute.
+    /// Records where `witness` stands on the state before `event`, and the `restrictions` that only it has there. `None` ends its dispute.
     pub async fn note_dispute(
         &self,
         event: EventIndex,
         witness: OwnedServerName,
         dispute: Option<Dispute>,
-        bans: Vec<Slot>,
+        restrictions: Vec<EventIndex>,
     ) -> Result<()> {
         if self.status.borrow().disputes.get(event, &witness) == dispute
-            && (dispute.is_none() || bans.is_empty())
+            && (dispute.is_none() || restrictions.is_empty())
         {
             return Ok(());
         }
-        self.update(move |engine| engine.note_dispute(event, &witness, dispute, bans)).await
+        let read = move |view: &View| -> Result<Vec<Pdu>> {
+            restrictions.into_iter().map(|it| Ok(view.event(it)?.pdu.clone())).collect()
+        };
+        let restrictions = self.read(read).await?;
+        self.update(move |engine| engine.note_dispute(event, &witness, dispute, restrictions)).await
     }
 
     /// Ends the disputes of a `witness` that has fallen silent. Those states are cross-checked again, in case it returns.

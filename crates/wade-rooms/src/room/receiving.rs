@@ -163,6 +163,27 @@ impl Room {
         self.update(move |engine| engine.pass_through(&id, event)).await
     }
 
+    /// Says that `witness` has a keyless `event` which [needs attesting](crate::View::needs_attesting), and which
+    /// is or leads to the event `awaited`.
+    pub async fn attest_keyless(
+        &self,
+        event: wade_graph::Pdu,
+        awaited: EventHash,
+        witness: OwnedServerName,
+    ) -> Result<()> {
+        self.update(move |engine| engine.attest_keyless(event, awaited, &witness)).await
+    }
+
+    /// Of the attested changes that have no key, forgets the `unfounded`, and no longer flags the state for the
+    /// [`replaced`](crate::View::has_replaced).
+    pub async fn review_keyless(
+        &self,
+        unfounded: Vec<wade_graph::Pdu>,
+        replaced: Vec<wade_graph::Pdu>,
+    ) -> Result<()> {
+        self.update(move |engine| engine.review_keyless(&unfounded, &replaced)).await
+    }
+
     /// Says that no peer has a copy of these state events that a key verifies. Under full state, our
     /// own entries then stand in for them where they are cited as auth events, as far as their credence allows.
     pub async fn go_on_without(&self, events: Vec<(Listed, crate::Credence)>) -> Result<()> {

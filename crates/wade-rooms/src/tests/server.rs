@@ -201,7 +201,11 @@ impl Server {
                     supplied_at.index,
                     ruma::server_name!("witness"),
                     dispute,
-                    found.unproven_bans,
+                    found
+                        .restrictions
+                        .iter()
+                        .map(|&it| view.event(it).unwrap().pdu.clone())
+                        .collect(),
                 );
             }
             let new = self.engine.edit_state(found.ours, found.edits).unwrap();

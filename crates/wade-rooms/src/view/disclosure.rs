@@ -192,7 +192,7 @@ impl View {
     pub fn news(&self, event: Arc<Event>) -> Result<Outgoing> {
         let (basis, copy) = (self.basis(&event)?, self.whole(event.clone())?);
         let is_for_every_member = self.is_for_every_member(&event, &basis)?;
-        let basis = (!self.status.is_unwitnessed()).then_some(basis);
+        let basis = (!self.status.may_give_more()).then_some(basis);
         Ok(Outgoing { event, copy, basis, is_for_every_member })
     }
 
@@ -280,10 +280,9 @@ impl View {
             .collect()
     }
 
-    /// Whether `server` must ask for `event` again once the room has full state and no longer
-    /// [awaits witnesses](crate::Status::awaits_witnesses).
+    /// Whether `server` must ask for `event` again since we [may yet give more](crate::Status::may_give_more).
     pub fn is_withheld_for_now(&self, server: &ServerName, event: &Event) -> Result<bool> {
-        Ok((self.status.state.is_partial() || self.status.awaits_witnesses)
+        Ok(self.status.may_give_more()
             && self.share(server, event, &self.basis(event)?)? == Share::Undecided)
     }
 

@@ -109,7 +109,7 @@ impl Engine {
     pub(crate) fn is_open(&self) -> Result<bool> {
         let current = self.current.state();
         let confirmed = self.join.confirmed_state().unwrap_or(current);
-        is_open(&self.buffer, current, confirmed, self.restrictions.held())
+        is_open(&self.buffer, current, confirmed, (self.restrictions.held(), self.attested.list()))
     }
 
     /// `event` has to wait before it is added to the graph. It has an `index` if it is stored.
@@ -141,6 +141,7 @@ impl Engine {
 
     /// `event` has been added to the graph.
     pub(crate) fn settle_restriction(&mut self, event: &Event, verdict: Verdict) -> Result<()> {
+        self.attested.note_arrival(event);
         let Some(restriction) = Restriction::of(event) else { return Ok(()) };
         let target = event.target().filter(|&it| self.join.is_partial() && it != event.sender());
         let is_ours = target.is_some_and(|it| it.server_name() == self.identity.server_name);

@@ -35,6 +35,7 @@ impl Engine {
     pub(crate) fn mark_if_withheld(&mut self, message: &Event) -> Result<()> {
         let is_withheld = match self.buffer.meta(message.index)?.state_for_reading().known() {
             _ if message.state_key().is_some() => false,
+            _ if self.attested.list().has_a_removal_on(&self.identity.server_name) => true,
             Some(state) => self.may_lack_our_removal(state),
             None => self.withholds_without_state(message)?,
         };

@@ -1,7 +1,7 @@
 //! Opening and ending [disputes](crate::Disputes).
 
 use ruma::{OwnedServerName, ServerName};
-use wade_graph::{EventIndex, Slot};
+use wade_graph::{EventIndex, Pdu};
 
 use crate::{Dispute, engine::Engine};
 
@@ -12,12 +12,14 @@ impl Engine {
         event: EventIndex,
         by: &ServerName,
         it: Option<Dispute>,
-        bans: Vec<Slot>,
+        restrictions: Vec<Pdu>,
     ) {
         let is_bound = self.supplied.disputes.parties(event).is_some_and(|all| all.contains(by));
         let is_open = self.supplied.at().contains(&event) && !is_bound;
         self.supplied.disputes.set(event, by, it.filter(|_| is_open));
-        self.supplied.disputes.note_bans(bans.into_iter().filter(|_| is_open && it.is_some()));
+        for restriction in restrictions.into_iter().filter(|_| is_open && it.is_some()) {
+            self.attest_disputed(restriction, by);
+        }
     }
 
     /// A peer's word has changed the state before `event`, on which the other `witnesses` are now to be heard.

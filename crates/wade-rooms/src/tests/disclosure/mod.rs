@@ -2,8 +2,10 @@
 //! This module has the steps that such tests share.
 
 mod closed_rooms;
+mod disputed_restrictions;
 mod forged_levels;
 mod hidden_removals;
+mod keyless_changes;
 mod listed_servers;
 mod loopholes;
 mod seeming_out;

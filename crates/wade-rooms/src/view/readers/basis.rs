@@ -105,6 +105,7 @@ impl View {
         before: RoomState,
     ) -> Result<HistoryVisibility> {
         let old = HistoryVisibility::in_state(self, before)?;
+        let old = self.attested_setting(event, before)?.map_or(old, |it| it.min(old));
         let is_change = *event.kind() == TimelineEventType::RoomHistoryVisibility
             && event.state_key() == Some("");
         Ok(if is_change { old.max(HistoryVisibility::set_by(event)) } else { old })

@@ -6,6 +6,7 @@
 //! a sticky event until it expires, and where [nobody can tell](untold) the state.
 
 mod absences;
+mod attested;
 mod basis;
 mod removed_servers;
 mod servers;
@@ -24,6 +25,7 @@ impl View {
     /// Whether anybody may join, and we hold no history visibility stricter than `shared`.
     pub fn is_open(&self) -> Result<bool> {
         let status = &self.status;
-        is_open(self, status.state.known(), status.confirmed_state, &status.restrictions)
+        let held = (&status.restrictions, &status.attested);
+        is_open(self, status.state.known(), status.confirmed_state, held)
     }
 }

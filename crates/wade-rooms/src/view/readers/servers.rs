@@ -76,8 +76,7 @@ impl View {
         basis: &Basis,
     ) -> Result<bool> {
         let Before::Known(state @ RoomState::Full(_)) = basis.before else { return Ok(false) };
-        Ok(!self.status.state.is_partial()
-            && !self.status.awaits_witnesses
+        Ok(!self.status.may_give_more()
             && (event.state_key().is_some()
                 || self.visibility_at(event, state)? >= HistoryVisibility::Shared
                     && !self.is_erased(event)
@@ -159,7 +158,10 @@ impl View {
         event: &Event,
         basis: &Basis,
     ) -> Result<Share> {
-        if self.seems_out_by(server, event, basis)? || self.is_unlisted_by_a_witness(server)? {
+        if self.seems_out_by(server, event, basis)?
+            || self.is_unlisted_by_a_witness(server)?
+            || self.is_closed_by_attested(server, event, basis)?
+        {
             return Ok(Share::Undecided);
         }
         let all_or = |is_allowed, otherwise| if is_allowed { Share::All } else { otherwise };
@@ -236,7 +238,7 @@ impl View {
     }
 
     /// The rules of history visibility, for a server that is or was in the room.
-    fn allows(
+    pub(super) fn allows(
         &self,
         server: &ServerName,
         before: RoomState,

@@ -30,6 +30,9 @@ impl View {
         let Some(joined_until) = self.joined_until_under(seal, user, joined_until)? else {
             return Ok(false);
         };
+        if self.may_follow_an_attested_removal(user, entry)? {
+            return Ok(false);
+        }
         // History visibility does not apply to it (Client-Server API, "Sticky Events").
         if joined_until == LogIndex::MAX && self.is_sticky(event)? {
             return Ok(true);
@@ -140,6 +143,23 @@ impl View {
         let is_in_doubt = entry.log_index >= self.status.log_end
             || self.may_be_ended(join, &[&self.status.restrictions.rejected])?;
         Ok(is_in_doubt && entry.event.sender() != user && self.was_withheld(entry.event.index)?)
+    }
+
+    /// Whether `entry` is a message that came while a witness had `user` as removed, and we had not.
+    fn may_follow_an_attested_removal(&self, user: &UserId, entry: &LogEntry) -> Result<bool> {
+        let (event, now) = (&entry.event, self.status.state);
+        if !self.status.attested.has_a_removal_on(user.server_name())
+            || event.sender() == user
+            || entry.log_index < self.status.log_end && !self.was_withheld(event.index)?
+            || event.state_key().is_some()
+        {
+            return Ok(false);
+        }
+        let is_open_on_return = self.is_joined(user)?
+            && self.visibility_at(event, entry.state)? >= HistoryVisibility::Shared;
+        let state = if is_open_on_return { now } else { entry.state };
+        let Some(member) = state.known().get(self, Slot::member(user))? else { return Ok(false) };
+        self.is_ended_by_attested(member, state, event, Some(entry.log_index))
     }
 
     /// See [`may_predate`]. The engine has looked at the parents of a message that it showed early.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wade_graph::{
     Edits, Entry, EventHash, EventIndex, FullState, Graph, HistoryVisibility, Listed, Membership,
-    Prefix, Slot, State, Trust, allowed_on, reconcile,
+    Prefix, Slot, State, Trust, allowed_on, cites, reconcile,
 };
 use wade_store::rooms::Found;
 
@@ -14,6 +14,7 @@ use crate::{
     full_state::full,
     join_boundary::seems_newer,
     more_readers::{Access, access},
+    restrictions::Restriction,
     scratch::Scratch,
 };
 
@@ -123,7 +124,7 @@ pub(crate) struct Reconciled {
     pub(crate) has_rejected: bool,
     pub(crate) surplus: Vec<EventIndex>,
     pub(crate) undecided_since: Option<u64>,
-    pub(crate) unproven_bans: Vec<Slot>,
+    pub(crate) restrictions: Vec<EventIndex>,
 }
 
 impl View {
@@ -234,9 +235,16 @@ impl View {
         surplus.sort();
         let rest = ours.edited(scratch, edits.clone())?.diff(scratch, theirs, Prefix::ALL)?;
         let undecided_since = depth_to_decide(scratch, &rest)?;
-        let bans =
-            rest.iter().filter(|it| it.new.and_then(|new| new.membership) == Some(Membership::Ban));
-        let unproven_bans = bans.map(|it| it.slot).collect();
+        let mut restrictions = Vec::new();
+        for (old, new) in rest.iter().filter_map(|it| Some((it.old, it.new?))) {
+            let is_ban = new.membership == Some(Membership::Ban);
+            if (is_ban || !new.slot.is_member() || access(old) > access(Some(new)))
+                && Restriction::of(&*self.event(new.event)?).is_some()
+                && !old.map_or(Ok(false), |old| cites(self, old, new))?
+            {
+                restrictions.push(new.event);
+            }
+        }
         Ok(Ok(Reconciled {
             ours,
             differing,
@@ -244,7 +252,7 @@ impl View {
             has_rejected,
             surplus,
             undecided_since,
-            unproven_bans,
+            restrictions,
         }))
     }
 

@@ -1,6 +1,8 @@
 //! A key that only a room's witnesses give has no power, and verifies nothing after our join (ruling 32).
 
+use ruma::api::federation::event::get_event;
 use serde_json::json;
+use wade_graph::{Identity, Verified};
 
 use super::{
     Pen, converge, is_interim, pdu, promote, public_room, push, scroll_back, until_unflagged,
@@ -210,4 +212,108 @@ async fn a_server_fetches_the_key_of_a_quiet_member_so_that_it_can_be_its_notary
     gate.forbid(&[]);
 
     eventually("its key is fetched", async || (asked() > before).then_some(())).await;
+}
+
+impl Scene {
+    /// Dan's ban of `target` on top of `parent`, under any key.
+    async fn ban(&self, key: &Identity, target: &Puppet, parent: &str) -> Verified {
+        let (target, ada) = (target.user().to_string(), &self.ada);
+        let pen = Pen::forging(key, &self.dan.id, ada, &self.room).await.citing(ada, &target).await;
+        pen.event("m.room.member", Some(&target), json!({ "membership": "ban" }), parent)
+    }
+
+    fn false_key(&self) -> Identity {
+        Identity::from_seed(self.gone.name().parse().unwrap(), "false".into(), &[0; 32])
+    }
+
+    async fn newcomer_gives(&self, asker: &Puppet, id: &str) -> bool {
+        let request = get_event::v1::Request::new(id.parse().unwrap());
+        let answer = asker.ask(self.newcomer.name(), request).await;
+        answer.status == 200 && answer.ok()["pdus"][0]["content"].get("body").is_some()
+    }
+}
+
+#[tokio::test]
+async fn a_ban_without_a_key_flags_the_state_and_keeps_our_messages_from_the_banned_server() {
+    let mut scene = Scene::new(Trusts::Nobody).await;
+    let eve = Puppet::new(&scene.world).await;
+    eve.join(&scene.room, scene.hub.name()).await;
+    scene.dans_server_dies_and_bob_joins().await;
+    let (room, hello) = (scene.room.clone(), scene.bob.say(&scene.room, "Hello").await);
+    scene.ada.sees(&room, &hello).await;
+    eve.hears(|it| it["content"]["body"] == "Hello").await;
+    let ban = scene.ban(&scene.gone.identity(), &eve, &hello).await;
+    push(&Puppet::in_place_of(&scene.world, &scene.gone), &scene.hub, &[pdu(&ban)]).await.ok();
+    scene.ada.sees(&room, ban.id().as_str()).await;
+    scene.ada.set_topic(&room, "Without Eve").await;
+    let topic = async || scene.bob.content(&room, "m.room.topic").await.status;
+    eventually("the ban is passed", async || (topic().await == 200).then_some(())).await;
+
+    let secret = scene.bob.say(&room, "A secret").await;
+
+    scene.ada.sees(&room, &secret).await;
+    assert!(!scene.newcomer_gives(&eve, &secret).await, "the keyless ban closes nothing");
+    scene.newcomer.crash_and_restart().await;
+    assert!(is_interim(&scene.bob, &room).await && !scene.newcomer_gives(&eve, &secret).await);
+    scene.gone.start().await;
+    until_unflagged(&scene.bob, &room).await;
+    let member = scene.bob.content(&room, &format!("m.room.member/{}", eve.user())).await.ok();
+    assert_eq!(member["membership"], "ban");
+    assert!(!scene.newcomer_gives(&eve, &secret).await);
+    assert!(eve.pushed().iter().all(|it| it["content"]["body"] != "A secret"));
+}
+
+#[tokio::test]
+async fn a_member_shuts_nobody_out_and_flags_nothing_by_a_ban_in_a_dead_moderators_name() {
+    let mut scene = Scene::new(Trusts::Nobody).await;
+    let (eve, mallory) = tokio::join!(Puppet::new(&scene.world), Puppet::new(&scene.world));
+    let (room, name) = (scene.room.clone(), mallory.user().to_string());
+    eve.join(&room, scene.hub.name()).await;
+    let pen = Pen::of(&mallory, &scene.hub, &scene.ada, &room).await;
+    let pen = pen.citing_join_rules(&scene.ada).await.at_depth(1001);
+    scene.dans_server_dies_and_bob_joins().await;
+    let ban = scene.ban(&scene.false_key(), &eve, &scene.bob.say(&room, "Hello").await).await;
+    let content = json!({ "membership": "join", "displayname": "Past it" });
+    let child = pen.event("m.room.member", Some(&name), content, ban.id().as_str());
+    mallory.keep(pdu(&ban));
+
+    push(&mallory, &scene.newcomer, &[pdu(&child)]).await.ok();
+
+    let member = async || scene.bob.content(&room, &format!("m.room.member/{name}")).await.ok();
+    let is_passed = async || (member().await["displayname"] == "Past it").then_some(());
+    eventually("the ban is passed", is_passed).await;
+    scene.bob.say(&room, "For all").await;
+    eve.hears(|it| it["content"]["body"] == "For all").await;
+    until_unflagged(&scene.bob, &room).await;
+}
+
+/// The hub is a witness, and shows a ban that it has made up.
+#[tokio::test]
+async fn what_a_forged_ban_has_kept_back_is_sent_once_its_supposed_author_is_back() {
+    let mut scene = Scene::new(Trusts::Nobody).await;
+    let (eve, mallory) = tokio::join!(Puppet::new(&scene.world), Puppet::new(&scene.world));
+    let room = scene.room.clone();
+    eve.join(&room, scene.hub.name()).await;
+    let pen = Pen::of(&mallory, &scene.hub, &scene.ada, &room).await.at_depth(1001);
+    scene.dans_server_dies_and_bob_joins().await;
+    until_unflagged(&scene.bob, &room).await;
+    let ban = scene.ban(&scene.false_key(), &eve, &scene.bob.say(&room, "Hello").await).await;
+    let copy = json!({ "origin": scene.hub.name(), "origin_server_ts": 0, "pdus": [pdu(&ban)] });
+    scene.hubs_gate.invent(&ban.id().as_str()[1..], copy);
+    mallory.keep(pdu(&ban));
+    push(&mallory, &scene.newcomer, &[pdu(&pen.message("Next", ban.id().as_str()))]).await.ok();
+    let is_flagged = async || is_interim(&scene.bob, &room).await.then_some(());
+    eventually("the state is flagged", is_flagged).await;
+    let held_back = scene.bob.say(&room, "Held back").await;
+    scene.ada.sees(&room, &held_back).await;
+    assert!(!scene.newcomer_gives(&eve, &held_back).await);
+
+    scene.gone.start().await;
+
+    until_unflagged(&scene.bob, &room).await;
+    let is_from_us = || {
+        let pushers = eve.pushers_of(|it| it["content"]["body"] == "Held back");
+        pushers.iter().any(|it| it == scene.newcomer.name()).then_some(())
+    };
+    eventually("it is pushed", async || is_from_us()).await;
 }

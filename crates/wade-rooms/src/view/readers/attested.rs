@@ -1,0 +1,245 @@
+//! What the [attested changes](crate::attested) close, and which keyless ones may become such.
+
+use std::{cmp::Reverse, collections::HashSet, sync::Arc};
+
+use ruma::{EventId, ServerName, UserId, events::StateEventType};
+use serde::Deserialize;
+use wade_graph::{
+    AuthEvents, Entry, Event, Graph, HistoryVisibility, Membership, Pdu, Prefix, RoomState, Slot,
+};
+use wade_store::rooms::LogIndex;
+
+use super::Basis;
+use crate::{
+    AttestedChange, Result, View,
+    more_readers::{Access, access},
+    restrictions::Restriction,
+};
+
+impl View {
+    /// Whether a change of state that no key verifies would be attested if a witness had it. Only power makes it
+    /// so, since any member can sign under a second name and hold that key back. A leave harms nobody else.
+    pub fn needs_attesting(&self, event: &Pdu) -> Result<bool> {
+        let (state, version) = (self.status.state, self.version());
+        let (Some(slot), Ok(slots)) = (event.slot(), event.auth_slots(version)) else {
+            return Ok(false);
+        };
+        if state.is_partial()
+            || self.status.join_boundary.is_after(event)
+            || self.status.attested.contains(event)
+            || self.has(event.hash())?
+        {
+            return Ok(false);
+        }
+        let (sender, is_restriction) = (event.sender(), Restriction::of(event).is_some());
+        if event.target() == Some(sender) {
+            return Ok(is_restriction && access(state.known().get(self, slot)?) > Access::Out);
+        }
+        let actual = AuthEvents::select(self, state, &slots, &AuthEvents::default())?;
+        if !actual.privileged(version).iter().any(|it| it == sender) {
+            return Ok(false);
+        }
+        // Its sender's join may be without a key too.
+        let has_the_rank = match event.target().filter(|_| is_restriction) {
+            Some(target) => actual.may_remove(version, sender, target),
+            None => actual.moderators(version).iter().any(|it| it == sender),
+        };
+        Ok(actual.check(version, event).is_ok()
+            || has_the_rank && state.known_membership(self, sender)? != Some(Membership::Ban))
+    }
+
+    /// Whether our present state has gone past `change`, so that it would be the same if that counted.
+    pub fn has_replaced(&self, change: &AttestedChange) -> Result<bool> {
+        let state = self.status.state;
+        match change.event.slot().map(|slot| state.known().event(self, slot)).transpose()?.flatten()
+        {
+            Some(member)
+                if member.target().is_some() && Restriction::of(&change.event).is_some() =>
+            {
+                let line = self.member_line(member, usize::MAX)?;
+                Ok(self
+                    .removals_after(&line)
+                    .iter()
+                    .all(|it| it.event.hash() != change.event.hash()))
+            }
+            _ => self.is_replaced_in(state, change),
+        }
+    }
+
+    /// Whether the room's moderators have put `server` out. That is how they end a witness's lie.
+    pub fn has_banned(&self, server: &ServerName) -> Result<bool> {
+        let mut has_a_ban = false;
+        for member in self.status.state.known().entries(self, Prefix::server(server)) {
+            has_a_ban |= member?.membership == Some(Membership::Ban);
+        }
+        Ok(!self.status.acl.allows(server) || has_a_ban && !self.is_in_room(server)?)
+    }
+
+    /// Whether an attested change would have the room refuse a join of `user`.
+    pub fn may_refuse(&self, user: &UserId) -> Result<bool> {
+        let (attested, state, slot) =
+            (&self.status.attested, self.status.state, Slot::member(user));
+        if !attested.closes_anything() {
+            return Ok(false);
+        }
+        let member = state.known().get(self, slot)?;
+        for ban in attested.in_slot(slot).filter(|it| is_ban(&it.event)) {
+            if !self.has_replaced(ban)? {
+                return Ok(true);
+            }
+        }
+        Ok(self.is_denied_by_attested(user.server_name())?
+            || access(member) == Access::Out
+                && !self.standing_in(state, StateEventType::RoomJoinRules)?.is_empty())
+    }
+
+    /// The strictest attested history visibility that may be in force at `event`, if any.
+    pub(super) fn attested_setting(
+        &self,
+        event: &Event,
+        before: RoomState,
+    ) -> Result<Option<HistoryVisibility>> {
+        let mut settings = self.standing_in(before, StateEventType::RoomHistoryVisibility)?;
+        if !settings.is_empty() {
+            let row = self.meta(event.index)?.log_index;
+            settings.retain(|it| it.may_precede(event, row));
+        }
+        Ok(settings.iter().map(|it| HistoryVisibility::set_by(&it.event)).min())
+    }
+
+    /// Whether `server` might not be given `event` if the attested changes counted.
+    pub(super) fn is_closed_by_attested(
+        &self,
+        server: &ServerName,
+        event: &Event,
+        basis: &Basis,
+    ) -> Result<bool> {
+        let (attested, now) = (&self.status.attested, self.status.state);
+        if !attested.closes_anything() {
+            return Ok(false);
+        }
+        let before = basis.before.state().or(basis.meta.state_before()).unwrap_or(now);
+        let is_message = event.state_key().is_none();
+        if self.is_denied_by_attested(server)? {
+            return Ok(true);
+        } else if let Some(setting) = self.attested_setting(event, before)?.filter(|_| is_message)
+            && !self.allows(server, before, setting)?
+        {
+            return Ok(true);
+        } else if !attested.has_a_removal_on(server) && !attested.has_a_closing() {
+            return Ok(false);
+        }
+        let is_out_in = |state: RoomState| -> Result<_> {
+            let mut is_out = false;
+            for member in state.known().entries(self, Prefix::server(server)) {
+                let member = member?;
+                match self.is_ended_by_attested(member, state, event, basis.meta.log_index)? {
+                    true => is_out = true,
+                    false if access(Some(member)) == Access::Joined => return Ok(false),
+                    false => {}
+                }
+            }
+            Ok(is_out)
+        };
+        // A server that is back reads what was shared while it was away.
+        let is_open_on_return =
+            !is_message || self.visibility_at(event, before)? >= HistoryVisibility::Shared;
+        Ok(is_out_in(now)?
+            || !(is_open_on_return && self.status.destinations.contains(server))
+                && is_out_in(before)?)
+    }
+
+    /// Whether an attested change may have ended the join or invite `member` of `state` by the time of `event`.
+    pub(super) fn is_ended_by_attested(
+        &self,
+        member: Entry,
+        state: RoomState,
+        event: &Pdu,
+        row: Option<LogIndex>,
+    ) -> Result<bool> {
+        let rules = self.standing_in(state, StateEventType::RoomJoinRules)?;
+        if access(Some(member)) == Access::Out
+            || rules.is_empty() && self.status.attested.in_slot(member.slot).next().is_none()
+        {
+            return Ok(false);
+        }
+        let line = self.member_line(self.event(member.event)?, usize::MAX)?;
+        if self.removals_after(&line).iter().any(|it| it.may_precede(event, row)) {
+            return Ok(true);
+        }
+        let Some(join) = walk_in(&line) else { return Ok(false) };
+        let row = self.meta(join.index)?.log_index;
+        Ok(join.sender().server_name() != self.status.us
+            && rules.iter().any(|it| it.may_precede(join, row)))
+    }
+
+    /// The attested leaves and bans that a user's `line` of member events has not undone.
+    fn removals_after(&self, line: &[Arc<Event>]) -> Vec<&AttestedChange> {
+        let slot = line.first().and_then(|it| it.slot());
+        let mut removals =
+            Vec::from_iter(slot.iter().flat_map(|&it| self.status.attested.in_slot(it)));
+        removals.sort_by_key(|it| Reverse(it.event.depth()));
+        let is_anothers = |it: &Pdu| it.target() != Some(it.sender());
+        let moderated = line.iter().filter(|it| is_anothers(it) && Restriction::of(it).is_some());
+        let last_moderated = moderated.map(|it| it.depth()).max();
+        // Only another user can replace a ban. An unban may have no key either.
+        let mut cited: HashSet<(&EventId, bool)> = HashSet::new();
+        for member in line {
+            cited.extend(member.auth_events().iter().map(|id| (&**id, is_anothers(member))));
+        }
+        let mut standing = Vec::new();
+        for removal in removals {
+            let event = &removal.event;
+            if last_moderated > Some(event.depth())
+                || cited.contains(&(event.id(), true))
+                || cited.contains(&(event.id(), false)) && !is_ban(event)
+                || line.iter().any(|it| it.hash() == event.hash())
+            {
+                cited.extend(event.auth_events().iter().map(|id| (&**id, is_anothers(event))));
+            } else {
+                standing.push(removal);
+            }
+        }
+        standing
+    }
+
+    fn is_denied_by_attested(&self, server: &ServerName) -> Result<bool> {
+        let acls = self.standing_in(self.status.state, StateEventType::RoomServerAcl)?;
+        Ok(acls.iter().any(|it| !self.cache.caches.acl_allows(&it.event, server)))
+    }
+
+    /// The attested restrictions of a `kind` that `state` has not replaced.
+    fn standing_in(&self, state: RoomState, kind: StateEventType) -> Result<Vec<&AttestedChange>> {
+        let (attested, mut standing) = (&self.status.attested, Vec::new());
+        if attested.closes_anything() {
+            for change in attested.in_slot(Slot::of(kind)) {
+                standing.extend((!self.is_replaced_in(state, change)?).then_some(change));
+            }
+        }
+        Ok(standing)
+    }
+
+    /// A setting does not cite the one that it replaces, so only the depths that moderators gave them can tell.
+    fn is_replaced_in(&self, state: RoomState, change: &AttestedChange) -> Result<bool> {
+        let entry = change.event.slot().map(|slot| state.known().event(self, slot)).transpose()?;
+        Ok(entry.flatten().is_some_and(|it| it.depth() > change.event.depth()))
+    }
+}
+
+fn is_ban(event: &Pdu) -> bool {
+    event.membership() == Some(Membership::Ban)
+}
+
+/// The join that began the stay at the head of `line`, if only a public room would have allowed it.
+fn walk_in(line: &[Arc<Event>]) -> Option<&Arc<Event>> {
+    #[derive(Deserialize)]
+    struct Content {
+        join_authorised_via_users_server: Option<String>,
+    }
+    let stay = line.iter().take_while(|it| it.membership() == Some(Membership::Join)).count();
+    let (join, before) = (&line[stay.checked_sub(1)?], line.get(stay));
+    let authorizer =
+        join.content_as::<Content>().and_then(|it| it.join_authorised_via_users_server);
+    let was_invited = before.is_some_and(|it| it.membership() == Some(Membership::Invite));
+    (authorizer.is_none() && !was_invited).then_some(join)
+}
