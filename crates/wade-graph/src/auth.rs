@@ -22,7 +22,7 @@ use sha2::{Digest, Sha256};
 
 use self::subject::Subject;
 use crate::{
-    Event, EventIndex, Graph, Lookup, Pdu, RoomState, RoomVersion, Slot,
+    Event, EventHash, EventIndex, Graph, Lookup, Pdu, RoomState, RoomVersion, Slot,
     escaping::unescape,
     event::{receipt::MAX_NAME, restated},
 };
@@ -103,6 +103,18 @@ impl AuthEvents {
         self.check(version, pdu)
     }
 
+    /// Whether their verdict on `own`, a user's own join or leave that nobody has authorized, is also that on any
+    /// other user's whose `earlier` member event has the same membership.
+    ///
+    /// The rules look at who the user is only to let a room's creator in first, and to keep other servers out of a
+    /// closed room.
+    pub fn treat_users_alike(&self, own: &Pdu, earlier: Option<EventHash>) -> bool {
+        let Some(create) = self.find(&TimelineEventType::RoomCreate, "") else { return false };
+        self.iter().all(|it| it.state_key() == Some("") || Some(it.hash()) == earlier)
+            && !own.prev_events().iter().any(|parent| parent == create.id())
+            && !own_rules::is_closed(create)
+    }
+
     /// The rules that depend on state, with these events as the state.
     ///
     /// Synapse, and any server that joins later, goes by redacted power levels as they are now. We
@@ -156,9 +168,9 @@ impl FromIterator<Arc<Event>> for AuthEvents {
     }
 }
 
-/// Equal for messages that check 4 cannot tell apart, as most of one sender's are.
+/// Equal for events that check 4 cannot tell apart, as most of one sender's messages are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Standpoint([u8; 32]);
+pub struct Standpoint(pub(crate) [u8; 32]);
 
 impl Pdu {
     /// `None` unless it is a message, of whose content the rules read nothing.

@@ -28,7 +28,7 @@ use self::{busy::BusyKeys, multiples::Multiples};
 static BASE: LazyLock<Multiples> = LazyLock::new(|| Multiples::of(ED25519_BASEPOINT_POINT, 9));
 static SMALL_ORDER: LazyLock<[[u8; 32]; 8]> =
     LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().0));
-static BUSY_KEYS: BusyKeys = BusyKeys::new();
+static BUSY_KEYS: BusyKeys<Multiples> = BusyKeys::new();
 
 /// A server's public key, already decompressed.
 #[derive(Clone, Copy)]
@@ -129,9 +129,9 @@ impl Equation {
 
 /// The encoding of each equation's `[s]B - [k]A`.
 fn solve(equations: &[Equation]) -> Vec<[u8; 32]> {
-    // The lanes take as long for one equation as for eight.
+    // The lanes take as long for one equation as for all that they hold.
     #[cfg(target_arch = "x86_64")]
-    if let Some(lanes) = lanes::Lanes::detect().filter(|_| equations.len() > 1) {
+    if let Some(lanes) = lanes::Lanes::detect().next().filter(|_| equations.len() > 1) {
         return lanes.solve(equations);
     }
     solve_by_tables(equations)
@@ -139,7 +139,10 @@ fn solve(equations: &[Equation]) -> Vec<[u8; 32]> {
 
 /// They share only the inversion that encoding a point takes.
 fn solve_by_tables(equations: &[Equation]) -> Vec<[u8; 32]> {
-    let point = |it: &Equation| it.point(BUSY_KEYS.count_use(&it.key).as_deref());
+    let point = |it: &Equation| {
+        let build = |width| Multiples::of(it.key.negated, width);
+        it.point(BUSY_KEYS.count_uses(&it.key, 1, build).as_deref())
+    };
     let points = Vec::from_iter(equations.iter().map(point));
     EdwardsPoint::compress_batch_alloc(&points).into_iter().map(|encoded| encoded.0).collect()
 }

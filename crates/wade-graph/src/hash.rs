@@ -21,8 +21,16 @@ impl EventHash {
     }
 
     pub fn event_id(&self) -> OwnedEventId {
-        let id = format!("${}", URL_SAFE_NO_PAD.encode(self.0));
+        let id = self.spelt();
+        let id = str::from_utf8(&id).expect("base64 is text");
         id.try_into().expect("a sigil and a hash are an event ID")
+    }
+
+    /// The bytes of its ID.
+    pub(crate) fn spelt(&self) -> [u8; 44] {
+        let mut id = [b'$'; 44];
+        URL_SAFE_NO_PAD.encode_slice(self.0, &mut id[1..]).expect("32 bytes take 43 characters");
+        id
     }
 }
 

@@ -37,7 +37,10 @@ pub use self::{
     hash::EventHash,
     keys::{Identity, SignatureError, Signatures, verify_json},
     membership::Membership,
-    packing::PackedPdu,
+    packing::{
+        PackedPdu,
+        own_membership::{CitedMembership, OwnMembership, VerifiedMembership},
+    },
     policy::PolicyServer,
     reconcile::{
         Trust, allowed_on, cites, filled, newer_entries, reconcile, repeats_first_join,

@@ -4,14 +4,12 @@
 //! hash, and the IDs of other events, for which it has numbers. Every packing is unpacked and
 //! compared before it is used, and an event that does not come back is kept as it is.
 
+pub(crate) mod own_membership;
 mod phrases;
 
-use std::fmt::Write;
+use std::{fmt::Write, ops::Range};
 
-use base64::{
-    Engine,
-    engine::general_purpose::{STANDARD_NO_PAD, URL_SAFE_NO_PAD},
-};
+use base64::{Engine, engine::general_purpose::STANDARD_NO_PAD};
 use ruma::{RoomId, ServerName};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -189,6 +187,17 @@ impl Rest<'_> {
     }
 }
 
+/// The JSON that an event's content hash covers, and where some things are in it.
+struct Hashed {
+    json: String,
+    content: Range<usize>,
+    /// Where `hashes` and `signatures` belong. Any `origin` begins at the first.
+    hashes_at: usize,
+    signatures_at: usize,
+    origin_end: usize,
+    prev_state: Range<usize>,
+}
+
 impl Parts<'_> {
     fn kind(&self) -> String {
         let mut kind = String::new();
@@ -204,63 +213,74 @@ impl Parts<'_> {
         }
     }
 
-    /// First all that the content hash covers, and then the two fields that it does not.
-    fn json(&self, room: &RoomId, auth: &[EventHash], parents: &[EventHash]) -> String {
-        let server = server_of(self.sender);
+    fn hashed(&self, room: &RoomId, auth: &[EventHash], parents: &[EventHash]) -> Hashed {
         let ids = auth.len() + parents.len();
         let mut json =
             String::with_capacity(BYTES_LEFT_OUT + self.content.len() + BYTES_PER_ID * ids);
         json.push_str(r#"{"auth_events":"#);
         push_ids(auth, &mut json);
         json.push_str(r#","content":"#);
+        let content_at = json.len();
         phrases::expand(self.content, &mut json);
+        let content = content_at..json.len();
         // Writing to a string cannot fail.
         let _ = write!(json, r#","depth":{}"#, self.depth);
         let hashes_at = json.len();
         if self.has_origin {
-            json.extend([r#","origin":""#, server, "\""]);
+            json.extend([r#","origin":""#, server_of(self.sender), "\""]);
         }
+        let origin_end = json.len();
         let _ = write!(json, r#","origin_server_ts":{},"prev_events":"#, self.time);
         push_ids(parents, &mut json);
+        let parents_end = json.len();
         json.extend(self.has_prev_state.then_some(r#","prev_state":[]"#));
+        let prev_state = parents_end..json.len();
         json.extend([r#","room_id":""#, room.as_str(), r#"","sender":""#, self.sender, "\""]);
         let signatures_at = json.len();
         json.extend(self.state_key().into_iter().flat_map(|key| [r#","state_key":""#, key, "\""]));
         json.push_str(r#","type":""#);
         phrases::expand(self.kind, &mut json);
         json.push_str(r#""}"#);
+        Hashed { json, content, hashes_at, signatures_at, origin_end, prev_state }
+    }
 
-        let hash = self.hashes.is_none().then(|| Sha256::digest(&json));
-        let mut field = String::with_capacity(192);
-        field.push_str(r#","signatures":"#);
+    /// First all that the content hash covers, and then the two fields that it does not.
+    fn json(&self, room: &RoomId, auth: &[EventHash], parents: &[EventHash]) -> String {
+        let Hashed { mut json, hashes_at, signatures_at, .. } = self.hashed(room, auth, parents);
+        let mut fields = String::with_capacity(256);
+        match self.hashes {
+            Some(hashes) => fields.extend([r#","hashes":"#, hashes]),
+            None => push_hashes(&json, &mut fields),
+        }
+        let hashes_end = fields.len();
+        fields.push_str(r#","signatures":"#);
         match self.signatures {
-            Signatures::Json(signatures) => field.push_str(signatures),
+            Signatures::Json(signatures) => fields.push_str(signatures),
             Signatures::Own { key_version, signature } => {
-                field.extend(["{\"", server, r#"":{"ed25519:"#, key_version, r#"":""#]);
-                STANDARD_NO_PAD.encode_string(signature, &mut field);
-                field.push_str("\"}}");
+                let server = server_of(self.sender);
+                fields.extend(["{\"", server, r#"":{"ed25519:"#, key_version, r#"":""#]);
+                STANDARD_NO_PAD.encode_string(signature, &mut fields);
+                fields.push_str("\"}}");
             }
         }
-        json.insert_str(signatures_at, &field);
-        field.clear();
-        field.extend([r#","hashes":"#].into_iter().chain(self.hashes));
-        if let Some(hash) = hash {
-            field.push_str(r#"{"sha256":""#);
-            STANDARD_NO_PAD.encode_string(hash, &mut field);
-            field.push_str("\"}");
-        }
-        json.insert_str(hashes_at, &field);
+        json.insert_str(signatures_at, &fields[hashes_end..]);
+        json.insert_str(hashes_at, &fields[..hashes_end]);
         json
     }
 }
 
+/// Adds the field that has the content hash of `hashed`.
+fn push_hashes(hashed: &str, json: &mut String) {
+    json.push_str(r#","hashes":{"sha256":""#);
+    STANDARD_NO_PAD.encode_string(Sha256::digest(hashed), json);
+    json.push_str("\"}");
+}
+
 fn push_ids(events: &[EventHash], json: &mut String) {
     json.push('[');
-    for (n, event) in events.iter().enumerate() {
-        let mut id = [0; 43];
-        URL_SAFE_NO_PAD.encode_slice(event.0, &mut id).expect("32 bytes take 43 characters");
+    for (n, id) in events.iter().map(EventHash::spelt).enumerate() {
         let id = str::from_utf8(&id).expect("base64 is text");
-        json.extend([if n == 0 { "\"$" } else { ",\"$" }, id, "\""]);
+        json.extend([if n == 0 { "\"" } else { ",\"" }, id, "\""]);
     }
     json.push(']');
 }

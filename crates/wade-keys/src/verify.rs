@@ -6,6 +6,7 @@
 //! here finds the keys for it, and chooses the thread that it runs on.
 
 mod fit;
+mod own_memberships;
 mod second_hand;
 
 use std::{

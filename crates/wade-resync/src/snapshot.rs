@@ -9,7 +9,7 @@
 pub(crate) mod chunk;
 mod chunk_file;
 mod plan;
-mod records;
+pub(crate) mod records;
 mod seeders;
 
 use std::{

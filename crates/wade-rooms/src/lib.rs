@@ -116,6 +116,7 @@ pub use self::{
         Absence, Access, CommonDescendant, Cut, Disclosed, Excerpt, GapReach, HeadStatus,
         HistoryPage, HistorySince, Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp,
         Missed, Order, Outgoing, Scroll, Shown, StateAccess, StateIds, SynapseScroll, View,
-        WalkBack, precheck::Precheck,
+        WalkBack,
+        precheck::{AllowedStandpoints, Precheck},
     },
 };

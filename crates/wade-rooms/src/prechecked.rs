@@ -24,3 +24,9 @@ pub(crate) struct AllowedMember {
     pub(crate) membership: Membership,
     pub(crate) packed: PackedPdu,
 }
+
+impl AllowedMember {
+    pub(crate) fn new(hash: EventHash, membership: Membership, packed: PackedPdu) -> Self {
+        Self { id: hash.event_id(), hash, membership, packed }
+    }
+}

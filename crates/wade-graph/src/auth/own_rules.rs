@@ -18,9 +18,9 @@ impl AuthEvents {
         let home = Some(create.sender().server_name().as_str());
         let target = pdu.state_key().filter(|_| *pdu.kind() == TimelineEventType::RoomMember);
         let mut users = target.into_iter().chain([pdu.sender().as_str()]);
-        let is_closed =
-            || create.content_field("m.federate").is_some_and(|open| open != Json::Bool(true));
-        if users.any(|user| user.split_once(':').map(|(_, server)| server) != home) && is_closed() {
+        if users.any(|user| user.split_once(':').map(|(_, server)| server) != home)
+            && is_closed(create)
+        {
             return Err(Unauthorized("the room is closed to other servers".to_owned()));
         }
         Ok(())
@@ -57,6 +57,10 @@ impl AuthEvents {
         }
         None
     }
+}
+
+pub(super) fn is_closed(create: &Pdu) -> bool {
+    create.content_field("m.federate").is_some_and(|open| open != Json::Bool(true))
 }
 
 /// The only one that Synapse tries.

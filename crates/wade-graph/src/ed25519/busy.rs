@@ -4,39 +4,51 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::{Multiples, VerifyKey};
+use super::VerifyKey;
 
-/// After so many uses a key gets a table of this width. Each is built once the checks before it
-/// have cost about as much more as it does, so no pattern of use can waste more than a fraction.
-const STEPS: [(u32, usize); 3] = [(6, 4), (128, 6), (1024, 8)];
+/// Multiples of one key.
+pub(super) trait Table {
+    type Shape: Copy;
+
+    /// After so many uses a key gets a table of this shape. Each is built once the checks before it
+    /// have cost about as much more as it does, so no pattern of use can waste more than a fraction.
+    const STEPS: [(u32, Self::Shape); 3];
+
+    fn size_in_bytes(&self) -> usize;
+}
 
 const MAX_KEYS: usize = 96;
 const MAX_BYTES: usize = 4 << 20;
 
 /// The keys that were used last, the latest at the end.
-pub(super) struct BusyKeys(Mutex<Vec<Busy>>);
+pub(super) struct BusyKeys<T>(Mutex<Vec<Busy<T>>>);
 
-struct Busy {
+struct Busy<T> {
     key: [u8; 32],
     uses: u32,
-    table: Option<Arc<Multiples>>,
+    table: Option<Arc<T>>,
 }
 
-impl BusyKeys {
+impl<T: Table> BusyKeys<T> {
     pub(super) const fn new() -> Self {
         Self(Mutex::new(Vec::new()))
     }
 
-    /// The table of the negated `key`, if it has earned one.
-    pub(super) fn count_use(&self, key: &VerifyKey) -> Option<Arc<Multiples>> {
-        let (uses, table) = self.with(key, |busy| {
-            busy.uses = busy.uses.saturating_add(1);
-            (busy.uses, busy.table.clone())
+    /// The table of `key`, if it has earned one with so many more `uses`.
+    pub(super) fn count_uses(
+        &self,
+        key: &VerifyKey,
+        uses: usize,
+        build: impl FnOnce(T::Shape) -> T,
+    ) -> Option<Arc<T>> {
+        let (before, now, table) = self.with(key, |busy| {
+            let before = busy.uses;
+            busy.uses = before.saturating_add(uses.try_into().unwrap_or(u32::MAX));
+            (before, busy.uses, busy.table.clone())
         });
-        let Some(&(_, width)) = STEPS.iter().find(|&&(after, _)| after == uses) else {
-            return table;
-        };
-        let table = Some(Arc::new(Multiples::of(key.negated, width)));
+        let is_reached = |&(after, _): &(u32, _)| before < after && after <= now;
+        let Some((_, shape)) = T::STEPS.into_iter().rfind(is_reached) else { return table };
+        let table = Some(Arc::new(build(shape)));
         self.with(key, |busy| busy.table.clone_from(&table));
         let mut keys = self.0.lock();
         while size_in_bytes(&keys) > MAX_BYTES {
@@ -45,7 +57,7 @@ impl BusyKeys {
         table
     }
 
-    fn with<T>(&self, key: &VerifyKey, action: impl FnOnce(&mut Busy) -> T) -> T {
+    fn with<U>(&self, key: &VerifyKey, action: impl FnOnce(&mut Busy<T>) -> U) -> U {
         let mut keys = self.0.lock();
         let mut busy = match keys.iter().rposition(|busy| busy.key == key.bytes) {
             Some(position) => keys.remove(position),
@@ -60,22 +72,23 @@ impl BusyKeys {
     }
 }
 
-fn size_in_bytes(keys: &[Busy]) -> usize {
+fn size_in_bytes(keys: &[Busy<impl Table>]) -> usize {
     keys.iter().flat_map(|busy| &busy.table).map(|table| table.size_in_bytes()).sum()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ed25519::tests::Signer;
+    use crate::ed25519::{Multiples, tests::Signer};
 
     #[test]
     fn any_number_of_busy_keys_fits_in_bounded_memory() {
         let busy = BusyKeys::new();
         for seed in 0..200 {
             let key = Signer::new(seed, 0).key();
-            let tables = (0..seed).filter_map(|_| busy.count_use(&key)).count();
-            assert_eq!(tables > 0, seed >= STEPS[0].0.into());
+            let build = |width| Multiples::of(key.negated, width);
+            let tables = (0..seed).filter_map(|_| busy.count_uses(&key, 1, build)).count();
+            assert_eq!(tables > 0, seed >= Multiples::STEPS[0].0.into());
             let keys = busy.0.lock();
             assert!(keys.len() <= MAX_KEYS && size_in_bytes(&keys) <= MAX_BYTES);
         }

@@ -4,8 +4,10 @@ use std::iter::successors;
 
 use curve25519_dalek::{EdwardsPoint, Scalar};
 
+use super::busy::Table;
+
 /// A reduced scalar has 253 bits, and writing it with signed digits may carry into one more.
-const SCALAR_BITS: usize = 254;
+pub(super) const SCALAR_BITS: usize = 254;
 
 /// For each digit of a scalar in base `2^width`, the multiples of a point that it can stand for.
 ///
@@ -29,10 +31,6 @@ impl Multiples {
         Self { width, rows: rows.into() }
     }
 
-    pub(super) fn size_in_bytes(&self) -> usize {
-        size_of_val(&*self.rows)
-    }
-
     pub(super) fn times(&self, scalar: &Scalar) -> EdwardsPoint {
         let length = 1 << (self.width - 1);
         // Copied out before any is added, so that the misses of a cold table overlap.
@@ -45,6 +43,17 @@ impl Multiples {
         terms.iter().fold(EdwardsPoint::default(), |sum, (term, is_negative)| {
             if *is_negative { sum - term } else { sum + term }
         })
+    }
+}
+
+impl Table for Multiples {
+    /// The width.
+    type Shape = usize;
+
+    const STEPS: [(u32, usize); 3] = [(6, 4), (128, 6), (1024, 8)];
+
+    fn size_in_bytes(&self) -> usize {
+        size_of_val(&*self.rows)
     }
 }
 

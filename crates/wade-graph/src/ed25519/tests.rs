@@ -50,6 +50,18 @@ fn plus_the_order(mut signature: Vec<u8>) -> Vec<u8> {
     signature
 }
 
+type Way = Box<dyn Fn(&[Equation]) -> Vec<[u8; 32]>>;
+
+/// The tables, and all the lanes that this processor has.
+fn every_way() -> Vec<(String, Way)> {
+    let ways = [("tables".to_owned(), Box::new(solve_by_tables) as Way)].into_iter();
+    #[cfg(target_arch = "x86_64")]
+    let ways = ways.chain(lanes::Lanes::detect().map(|lanes| {
+        (format!("{lanes:?}"), Box::new(move |it: &[Equation]| lanes.solve(it)) as Way)
+    }));
+    ways.collect()
+}
+
 struct Verifiers {
     key: VerifyKey,
     tables: [Multiples; 3],
@@ -92,6 +104,48 @@ fn a_table_multiplies_as_dalek_does() {
     let tables = Vec::from_iter((2..=11).map(|width| Multiples::of(point, width)));
     for scalar in scalars {
         assert!(tables.iter().all(|table| table.times(&scalar) == point * scalar));
+    }
+}
+
+#[test]
+fn every_way_comes_to_the_point_that_dalek_does_while_a_key_earns_its_tables() {
+    let mut random = StdRng::seed_from_u64(5);
+    let runs = [0x00, 0x01, 0x7f, 0x80, 0x81, 0x88, 0xff].map(|byte| [byte; 32]);
+    let edges = [&runs.map(Scalar::from_bytes_mod_order)[..], &[-Scalar::ONE]].concat();
+    for torsion in 0..8 {
+        let keys = [100, 200].map(|seed| Signer::new(seed + torsion as u64, torsion).key());
+        for length in 1..90 {
+            let mut scalar = || match edges.get(random.random_range(0..40)) {
+                Some(&edge) => edge,
+                None => scalar(&mut random),
+            };
+            // The two earn their tables at different times, so some calls have several shapes.
+            let key = |nth| keys[usize::from(nth % 16 > 12)];
+            let equation = |nth| Equation { key: key(nth), r: [0; 32], s: scalar(), k: scalar() };
+            let equations = Vec::from_iter((0..length).map(equation));
+            let expected = Vec::from_iter(equations.iter().map(|it| it.point(None).compress().0));
+            for (way, solve) in every_way() {
+                assert_eq!(solve(&equations), expected, "{way}");
+            }
+        }
+    }
+}
+
+/// The signatures of a room of 2,400 servers, 32 at a time and in the order of a resync.
+#[test]
+#[ignore = "it only prints times, and needs an optimized build"]
+fn what_each_way_costs() {
+    let (mut random, mut equations) = (StdRng::seed_from_u64(6), Vec::new());
+    for rank in 1..=2400 {
+        let key = Signer::new(rank, 0).key();
+        let equation =
+            |_| Equation { key, r: [0; 32], s: scalar(&mut random), k: scalar(&mut random) };
+        equations.extend((0..48_000 / rank).map(equation));
+    }
+    for (way, solve) in every_way() {
+        let start = std::time::Instant::now();
+        assert_eq!(equations.chunks(32).flat_map(solve).count(), equations.len());
+        println!("{way:12} {:.1?} a signature", start.elapsed() / equations.len() as u32);
     }
 }
 

@@ -27,12 +27,12 @@ pub const MAX_PDU_BYTES: usize = 65_536;
 /// The limit on an event's type, state key and sender.
 pub(crate) const MAX_NAME: usize = 255;
 
-const MAX_CITED: Cited = Cited { prev_events: 20, auth_events: 10 };
+pub(crate) const MAX_CITED: Cited = Cited { prev_events: 20, auth_events: 10 };
 
 /// How many events one may cite.
-pub(super) struct Cited {
-    pub(super) prev_events: usize,
-    pub(super) auth_events: usize,
+pub(crate) struct Cited {
+    pub(crate) prev_events: usize,
+    pub(crate) auth_events: usize,
 }
 
 /// Why some JSON is not an event. It is dropped, not rejected: it never had an ID to reject.
@@ -65,7 +65,7 @@ pub enum Body {
 }
 
 /// An event that a peer lists as state. It may not verify, but its hash covers the rest.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Listed {
     pub hash: EventHash,
     pub slot: Slot,
@@ -243,11 +243,7 @@ impl Unverified {
 
     /// What it would be in a state.
     pub fn listed(&self) -> Option<Listed> {
-        Some(Listed {
-            hash: self.hash(),
-            slot: self.pdu.slot()?,
-            membership: self.pdu.membership(),
-        })
+        self.pdu.listed()
     }
 
     /// The moment at which the signing keys must have been valid.
@@ -391,6 +387,11 @@ impl Verified {
 }
 
 impl Pdu {
+    /// What it would be in a state.
+    pub fn listed(&self) -> Option<Listed> {
+        Some(Listed { hash: self.hash(), slot: self.slot()?, membership: self.membership() })
+    }
+
     /// Whether `server` has signed it with a key that `key` knows, whether or not it had to.
     pub fn is_signed_by(
         &self,

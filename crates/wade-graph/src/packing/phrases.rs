@@ -50,6 +50,11 @@ pub(super) fn shorten(text: &str) -> String {
     short + &text[copied..]
 }
 
+/// Whether `short` is the one byte for `phrase`.
+pub(super) fn stands_for(short: &str, phrase: &str) -> bool {
+    matches!(short.as_bytes(), &[code] if PHRASES.get(usize::from(code)) == Some(&phrase))
+}
+
 pub(super) fn expand(short: &str, text: &mut String) {
     let mut copied = 0;
     for (at, byte) in short.bytes().enumerate() {

@@ -13,13 +13,14 @@ use tokio::{
     time,
 };
 use wade_graph::{EventHash, Prefix, State, Subtree};
-use wade_keys::{BulkQuery, WayIn, Witnesses};
+use wade_keys::{BulkQuery, Witnesses};
 use wade_protocol::manifest::Manifest;
 use wade_rooms::{StateIds, View};
 
 use super::{
     PeerClient,
     chunks::Download,
+    loading::Loading,
     stages::{Stage, Stages},
     window::{self, Window},
 };
@@ -58,13 +59,13 @@ impl PeerClient {
             time::sleep(FIRST_MESSAGE).await;
         }
         let witnesses = Witnesses::of(&self.room).await?;
-        let way = self.way_in();
+        let loading = Loading::new(self.way_in(), &manifest.redacted);
         let servers = self.room.status().destinations;
         let bulk_query = self.clients.keys.fetch_bulk_query(servers.servers().cloned(), witnesses);
         let download = Download::new(self, &manifest, timeout).await?;
-        let mut added =
-            self.load_all(&download, wanted, &manifest.redacted, bulk_query, &way).await?;
-        self.hold(self.clients.verifier.sift(&way, &self.room, manifest.pdus).await?).await?;
+        let mut added = self.load_all(&download, wanted, bulk_query, &loading).await?;
+        self.hold(self.clients.verifier.sift(&loading.way, &self.room, manifest.pdus).await?)
+            .await?;
         tracing::info!(%room, %source, "stored the state");
 
         let hashes = |ids: Vec<OwnedEventId>| ids.into_iter().filter_map(|id| EventHash::of(&id));
@@ -79,9 +80,8 @@ impl PeerClient {
         &self,
         download: &Download<'_>,
         wanted: Vec<Subtree>,
-        redacted: &BTreeSet<OwnedEventId>,
         bulk_query: BulkQuery,
-        way: &WayIn,
+        loading: &Loading,
     ) -> Result<BTreeSet<EventHash>> {
         let (ready, mut readied) = mpsc::channel(wanted.len().max(1));
         let stages = &Stages::new(&self.clients.reports, self.room.id(), wanted.len());
@@ -113,7 +113,7 @@ impl PeerClient {
                 };
                 stages.reach(Stage::Fetched);
                 let (verifier, way, ready) =
-                    (self.clients.verifier.clone(), way.clone(), ready.clone());
+                    (self.clients.verifier.clone(), loading.way.clone(), ready.clone());
                 let (bulk_query, stages) = (bulk_query.clone(), stages.clone());
                 searches.spawn(async move {
                     verifier.find_keys(&way, bulk_query.meet(needs).await).await;
@@ -126,14 +126,14 @@ impl PeerClient {
                 }
             }
         };
-        let loading = stream::poll_fn(|context| readied.poll_recv(context))
-            .map(|chunk| self.load(download.chunk_file.clone(), chunk, redacted, way))
+        let storing = stream::poll_fn(|context| readied.poll_recv(context))
+            .map(|chunk| self.load(download.chunk_file.clone(), chunk, loading))
             .buffer_unordered(LOADED_AT_ONCE)
             .inspect(|_| stages.reach(Stage::Stored))
             .try_concat();
         // What came before a state source failed is still loaded: the next state source has mostly the same.
         let ((_searches, fetched), lacking) = tokio::select! {
-            ended = future::try_join(fetching.map(Ok), loading) => ended?,
+            ended = future::try_join(fetching.map(Ok), storing) => ended?,
             never = stages.keep_reporting() => match never {},
         };
         fetched.map(|()| lacking.into_iter().collect())

@@ -8,7 +8,9 @@ use std::{collections::HashMap, io, vec};
 use ruma::RoomId;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use wade_graph::{EventHash, MAX_PDU_BYTES, PackedPdu, RoomVersion, Unverified};
+use wade_graph::{
+    EventHash, Listed, MAX_PDU_BYTES, OwnMembership, PackedPdu, RoomVersion, Unverified,
+};
 use wade_keys::verify::parse;
 
 use super::chunk::{Events, MAX_JSON_BYTES};
@@ -58,6 +60,31 @@ pub(super) fn write(events: &Events, out: Vec<u8>) -> io::Result<Vec<u8>> {
     postcard::to_extend(&Records { spelt, compressed }, out).map_err(io::Error::other)
 }
 
+/// An event of a chunk.
+pub enum Read {
+    Own(OwnMembership),
+    Parsed(Parsed),
+}
+
+/// An event, with its packing unless we hold the event in another spelling than that gives.
+pub(crate) type Parsed = (Unverified, Option<PackedPdu>);
+
+impl Read {
+    pub fn listed(&self) -> Option<Listed> {
+        match self {
+            Self::Own(own) => Some(own.listed()),
+            Self::Parsed((event, _)) => event.listed(),
+        }
+    }
+}
+
+pub(crate) fn unpack(version: RoomVersion, room: &RoomId, packed: PackedPdu) -> Option<Parsed> {
+    let json = RawValue::from_string(packed.unpack(room)?).ok()?;
+    let event = parse(version, room, &json).ok()?;
+    let packed = (event.json().get() == json.get()).then_some(packed);
+    Some((event, packed))
+}
+
 /// A parsed event takes twenty times the memory of its record, so they are read a few at a time.
 pub struct Reader {
     records: Vec<u8>,
@@ -77,14 +104,8 @@ impl Reader {
         self.at < self.records.len()
     }
 
-    /// The next event, with its packing unless we hold the event in another spelling than that gives.
-    ///
     /// `None` if anything is amiss, since a state source holds nothing but well-formed events.
-    pub fn next(
-        &mut self,
-        version: RoomVersion,
-        room: &RoomId,
-    ) -> Option<(Listing, Unverified, Option<PackedPdu>)> {
+    pub fn next(&mut self, version: RoomVersion, room: &RoomId) -> Option<(Listing, Read)> {
         let (Record { listing, auth, parents, rest }, after) =
             postcard::take_from_bytes(&self.records[self.at..]).ok()?;
         self.at = self.records.len() - after.len();
@@ -98,12 +119,15 @@ impl Reader {
         let auth = auth.into_iter().map(&mut id).collect::<Option<_>>()?;
         let parents = parents.into_iter().map(&mut id).collect::<Option<_>>()?;
         let packed = PackedPdu { auth, parents, rest: rest.to_vec() };
-        let json = packed.unpack(room)?;
-        self.json_bytes = Some(self.json_bytes + json.len()).filter(|&n| n <= MAX_JSON_BYTES)?;
-        let json = RawValue::from_string(json).ok()?;
-        let event = parse(version, room, &json).ok()?;
-        let packed = (event.json().get() == json.get()).then_some(packed);
-        self.ids.push(event.hash());
-        Some((listing, event, packed))
+        let (hash, bytes, event) = match OwnMembership::read(version, room, packed) {
+            Ok(own) => (own.listed().hash, own.size(), Read::Own(own)),
+            Err(packed) => {
+                let (event, packed) = unpack(version, room, packed)?;
+                (event.hash(), event.json().get().len(), Read::Parsed((event, packed)))
+            }
+        };
+        self.json_bytes = Some(self.json_bytes + bytes).filter(|&n| n <= MAX_JSON_BYTES)?;
+        self.ids.push(hash);
+        Some((listing, event))
     }
 }

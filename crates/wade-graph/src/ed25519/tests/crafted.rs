@@ -75,18 +75,33 @@ fn cases(rounds: usize) -> Vec<Case> {
     all
 }
 
-/// Where the processor has no lanes, both ways are by tables.
-fn assert_both_ways_give(cases: &[Case], expected: &[bool]) {
+/// In the order given, and then key by key, in which the keys earn their tables.
+fn assert_every_way_gives(cases: &[Case], expected: &[bool]) {
     assert!(expected.len() == cases.len() && expected.iter().filter(|&&it| it).count() > 64);
-    let claims = cases
-        .iter()
-        .map(|it| Some((VerifyKey::from_bytes(&it.key)?, &it.message[..], &it.signature[..])));
-    let together = VerifyKey::each_verifies(claims.clone());
-    for (nth, claim) in claims.enumerate() {
-        let equation =
-            claim.and_then(|(key, message, signature)| Equation::of(key, message, signature));
-        let by_tables = equation.is_some_and(|it| [it.r] == *solve_by_tables(&[it]));
-        assert_eq!([together[nth], by_tables], [expected[nth]; 2], "{:?}", cases[nth]);
+    let mut cases = Vec::from_iter(cases.iter().zip(expected.iter().copied()));
+    for _ in 0..2 {
+        let claims = cases.iter().map(|(it, _)| {
+            Some((VerifyKey::from_bytes(&it.key)?, &it.message[..], &it.signature[..]))
+        });
+        let (mut equations, mut open) = (Vec::new(), Vec::new());
+        let together = VerifyKey::each_verifies(claims.clone());
+        for ((claim, verdict), &(case, expected)) in claims.zip(together).zip(&cases) {
+            let equation =
+                claim.and_then(|(key, message, signature)| Equation::of(key, message, signature));
+            assert!(verdict == expected && (equation.is_some() || !expected), "{case:?}");
+            open.extend(equation.is_some().then_some((case, expected)));
+            equations.extend(equation);
+        }
+        for (way, solve) in every_way() {
+            let solutions = Vec::from_iter(equations.chunks(37).flat_map(solve));
+            assert_eq!(solutions.len(), open.len());
+            for ((solution, equation), (case, expected)) in
+                solutions.iter().zip(&equations).zip(&open)
+            {
+                assert_eq!(*solution == equation.r, *expected, "{way}: {case:?}");
+            }
+        }
+        cases.sort_by_key(|(case, _)| case.key);
     }
 }
 
@@ -98,7 +113,7 @@ fn crafted_signatures_get_the_verdicts_of_verify_strict_whatever_is_checked_besi
     };
     let cases = cases(4);
 
-    assert_both_ways_give(&cases, &Vec::from_iter(cases.iter().map(|it| strict(it).is_ok())));
+    assert_every_way_gives(&cases, &Vec::from_iter(cases.iter().map(|it| strict(it).is_ok())));
 }
 
 #[test]
@@ -120,5 +135,5 @@ fn crafted_signatures_get_the_verdicts_of_libsodium() {
 
     let verdicts = python.wait_with_output().unwrap().stdout;
 
-    assert_both_ways_give(&cases, &Vec::from_iter(verdicts.iter().map(|&digit| digit == b'1')));
+    assert_every_way_gives(&cases, &Vec::from_iter(verdicts.iter().map(|&digit| digit == b'1')));
 }

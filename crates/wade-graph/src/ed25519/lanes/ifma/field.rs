@@ -2,11 +2,7 @@
 
 use std::arch::x86_64::*;
 
-const BITS: u32 = 51;
-const MASK: u64 = (1 << BITS) - 1;
-
-/// One number in base `2^51`, lowest limb first.
-pub(super) type Limbs = [u64; 5];
+use crate::ed25519::lanes::numbers::{self, BITS, Limbs, MASK};
 
 /// One bit for each lane.
 pub(super) type LaneMask = __mmask8;
@@ -110,11 +106,7 @@ impl Field {
     pub(super) fn from_bytes(numbers: &[[u8; 32]; 8]) -> Self {
         let mut limbs = [splat(0); 5];
         for (lane, bytes) in numbers.iter().enumerate() {
-            for (i, limb) in limbs.iter_mut().enumerate() {
-                let (bit, mut word) = (BITS as usize * i, [0; 8]);
-                let start = (bit / 8).min(24);
-                word.copy_from_slice(&bytes[start..start + 8]);
-                let value = u64::from_le_bytes(word) >> (bit - 8 * start) & MASK;
+            for (limb, value) in limbs.iter_mut().zip(numbers::decode(bytes)) {
                 *limb = _mm512_mask_set1_epi64(*limb, 1 << lane, value as i64);
             }
         }
@@ -130,7 +122,7 @@ impl Field {
                 *limb = _mm512_mask_reduce_or_epi64(1 << lane, vector) as u64;
             }
         }
-        numbers.map(encode)
+        numbers.map(numbers::encode)
     }
 
     #[inline]
@@ -190,17 +182,9 @@ impl Field {
         columns.reduced()
     }
 
-    /// The power `(p - 5) / 8 = 2^252 - 3`, from which both inverses and square roots follow.
     #[target_feature(enable = "avx512f,avx512ifma")]
     pub(super) fn to_the_p_minus_5_over_8(self) -> Self {
-        // Each `ones_n` is the power `2^n - 1`.
-        let ones_2 = self.squared_and_times(1, &self);
-        let ones_5 = ones_2.squared_and_times(2, &ones_2).squared_and_times(1, &self);
-        let ones_10 = ones_5.squared_and_times(5, &ones_5);
-        let ones_25 = ones_10.squared_and_times(10, &ones_10).squared_and_times(5, &ones_5);
-        let ones_50 = ones_25.squared_and_times(25, &ones_25);
-        let ones_125 = ones_50.squared_and_times(50, &ones_50).squared_and_times(25, &ones_25);
-        ones_125.squared_and_times(125, &ones_125).squared_and_times(2, &self)
+        numbers::to_the_p_minus_5_over_8(self, |it, n, factor| it.squared_and_times(n, factor))
     }
 
     /// The power `p - 2`.
@@ -228,37 +212,4 @@ fn splat(value: u64) -> __m512i {
 #[target_feature(enable = "avx512f,avx512ifma")]
 fn twice(vector: __m512i) -> __m512i {
     _mm512_add_epi64(vector, vector)
-}
-
-/// `limbs` have been [carried](Sum::carried), and so stand for less than `2p`.
-fn encode(limbs: Limbs) -> [u8; 32] {
-    // It is at least `p` if adding 19 carries into bit 255. Then we add 19 and drop that bit.
-    let mut carry = 19 * limbs.iter().fold(19, |carry, limb| (limb + carry) >> BITS);
-    let [a, b, c, d, e] = limbs.map(|limb| {
-        let sum = limb + carry;
-        carry = sum >> BITS;
-        u128::from(sum & MASK)
-    });
-    let mut bytes = [0; 32];
-    bytes[..16].copy_from_slice(&(a | b << 51 | c << 102).to_le_bytes());
-    bytes[16..].copy_from_slice(&(c >> 26 | d << 25 | e << 76).to_le_bytes());
-    bytes
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn numbers_around_p_are_encoded_as_their_remainders() {
-        let small = |number| encode([number, 0, 0, 0, 0]);
-        let mut p_minus_1 = [0xff; 32];
-        (p_minus_1[0], p_minus_1[31]) = (0xec, 0x7f);
-
-        assert_eq!(encode([MASK - 19, MASK, MASK, MASK, MASK]), p_minus_1);
-        for over in 0..40 {
-            assert_eq!(encode([MASK - 18 + over, MASK, MASK, MASK, MASK]), small(over));
-        }
-        assert_eq!(encode([1, 0, 0, 0, MASK + 1]), small(20));
-    }
 }

@@ -3,15 +3,8 @@
 //! The formulas are those of RFC 8032, section 5.1. They hold for every point of the curve, also those of
 //! small order, so no lane needs a case of its own.
 
-use super::field::{Field, LaneMask, Limbs};
-
-const ZERO: Limbs = [0; 5];
-const ONE: Limbs = [1, 0, 0, 0, 0];
-/// The curve's constant, `-121665 / 121666`.
-const D: Limbs =
-    [0x34dca135978a3, 0x1a8283b156ebd, 0x5e7a26001c029, 0x739c663a03cbb, 0x52036cee2b6ff];
-const ROOT_OF_MINUS_ONE: Limbs =
-    [0x61b274a0ea0b0, 0xd5a5fc8f189d, 0x7ef5e9cbd0c60, 0x78595a6804c9e, 0x2b8324804fc1d];
+use super::field::{Field, LaneMask};
+use crate::ed25519::lanes::numbers::{D, ONE, ROOT_OF_MINUS_ONE, ZERO};
 
 /// The point `(x / z, y / z)`, with `t = xy / z`.
 #[derive(Clone, Copy)]
