@@ -25,7 +25,7 @@ use tokio::time::{self, Instant};
 use wade_graph::{Digest, FullState, Identity};
 use wade_keys::threads::Background;
 use wade_protocol::manifest::Manifest;
-use wade_rooms::{Room, View};
+use wade_rooms::{KnownHashes, Room, View};
 use wade_tasks::spawn_worker;
 
 use self::plan::Plan;
@@ -105,23 +105,23 @@ impl Snapshots {
     ) -> Result<Option<Manifest>> {
         self.0.packer.yield_anew();
         let turn = self.0.desk.clone().lock_owned().await;
-        let (this, id) = (self.clone(), room.id().to_owned());
+        let (this, of) = (self.clone(), room.clone());
         room.read(move |view| {
             let _turn = turn;
             if !this.is_large(view, state)? {
                 return Ok(None);
             }
-            let plan = this.present_plan(&id, view)?;
+            let plan = this.present_plan(&of, view)?;
             Ok(plan.manifest(view, state, asker, this.0.identity.key_id())?)
         })
         .await
     }
 
     /// No asker can make us cut many snapshots.
-    fn present_plan(&self, room: &RoomId, view: &View) -> Result<Arc<Plan>> {
+    fn present_plan(&self, room: &Room, view: &View) -> Result<Arc<Plan>> {
         let present = view.status().state.full().ok_or(wade_rooms::Error::PartialState)?;
         let mut kept_until = Instant::now();
-        if let Some(plan) = self.find(room, |newest| newest.plan.is_some()).and_then(|c| c.plan)
+        if let Some(plan) = self.find(room.id(), |newest| newest.plan.is_some()).and_then(|c| c.plan)
             && plan.is_near(view, present)?
         {
             if Instant::now() < plan.kept_until || !plan.is_tainted(view)? {
@@ -130,8 +130,22 @@ impl Snapshots {
             kept_until += PURGE_EVERY;
         }
         let plan = Arc::new(Plan::cut(view, present, kept_until)?);
-        self.add(room, plan.id, Some(plan.clone()))?;
+        let chunk_file = Arc::downgrade(&self.add(room.id(), plan.id, Some(plan.clone()))?);
+        spawn_worker("snapshot packing", self.clone().pack_all(room.clone(), chunk_file, plan.clone()));
         Ok(plan)
+    }
+
+    /// Keeps ahead of the newcomers, whose link would otherwise wait for each chunk. One that fails here is
+    /// tried again when it is asked for.
+    async fn pack_all(self, room: Room, chunk_file: Weak<ChunkFile>, plan: Arc<Plan>) {
+        for digest in plan.chunks() {
+            let Some(chunk_file) = chunk_file.upgrade() else { break };
+            if self.pack(&room, &chunk_file, plan.clone(), digest).await.is_err() {
+                break;
+            }
+        }
+        let _turn = self.0.workbench.lock().await;
+        *plan.hashes.lock() = KnownHashes::default();
     }
 
     /// Where to put the chunks of another server's snapshot. It blocks.
@@ -139,7 +153,7 @@ impl Snapshots {
         self.add(room, id, None)
     }
 
-    /// Sealed, and packed now if it is ours and nobody has asked for it before.
+    /// Sealed, and packed now if it is ours and its turn has not yet come.
     pub async fn chunk(&self, room: &Room, id: u32, digest: Digest) -> Result<Option<Vec<u8>>> {
         let Some(Snapshot { chunk_file, plan }) = self.find(room.id(), |c| c.chunk_file.id == id)
         else {

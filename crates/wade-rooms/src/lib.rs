@@ -74,7 +74,7 @@ mod writer;
 
 pub use wade_store::rooms::{
     ClientTransaction, Display, HistoryIndex, LogIndex, Mark, MembershipRecord, OutboxIndex,
-    Outside, PackedEvent, StateBefore,
+    KnownHashes, Outside, PackedEvent, StateBefore,
 };
 
 #[cfg(all(fuzzing, not(test)))]

@@ -65,8 +65,11 @@ pub(crate) struct Packed<T>(pub(crate) T);
 
 pub(crate) fn pack(record: &impl Serialize) -> Vec<u8> {
     let size = postcard::ser_flavors::Size::default();
-    let bytes = postcard::serialize_with_flavor(record, size).map(Vec::with_capacity);
-    bytes.and_then(|bytes| postcard::to_extend(record, bytes)).expect("records are plain data")
+    let size = postcard::serialize_with_flavor(record, size).expect("records are plain data");
+    // Bytes are written one by one, and a slice takes those several times as fast as a vector.
+    let mut bytes = vec![0; size];
+    postcard::to_slice(record, &mut bytes).expect("it has been measured");
+    bytes
 }
 
 pub(crate) fn unpack<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {

@@ -7,7 +7,7 @@ use ruma::{OwnedEventId, OwnedServerName};
 use tokio::time::Instant;
 use wade_graph::{Change, Digest, EventIndex, FullState, Prefix, Subtree};
 use wade_protocol::manifest::Manifest;
-use wade_rooms::{LogIndex, PackedEvent, Result, View};
+use wade_rooms::{KnownHashes, LogIndex, PackedEvent, Result, View};
 
 use super::chunk::{Events, MAX_JSON_BYTES};
 use crate::large_answer::Listing;
@@ -39,6 +39,8 @@ pub(super) struct Plan {
     spine: HashSet<EventIndex>,
     /// The latest last.
     askers: Mutex<VecDeque<OwnedServerName>>,
+    /// For as long as its chunks are being packed.
+    pub(super) hashes: Mutex<KnownHashes>,
 }
 
 impl Plan {
@@ -62,6 +64,7 @@ impl Plan {
             redacted_at_cut,
             spine,
             askers,
+            hashes: Mutex::default(),
         })
     }
 
@@ -87,7 +90,8 @@ impl Plan {
         let new = || changes.iter().filter_map(|change| change.new);
         let in_chunks = HashSet::from_iter(old().map(|entry| entry.event));
         let roots = Vec::from_iter(new().map(|entry| entry.event));
-        let Some(events) = self.with_chains(view, &roots, &in_chunks)? else { return Ok(None) };
+        let hashes = &mut KnownHashes::default();
+        let Some(events) = self.with_chains(view, &roots, &in_chunks, hashes)? else { return Ok(None) };
         let rest =
             (self.chunked == Prefix::MEMBERS).then(|| state.entries(view, Prefix::NOT_MEMBERS));
         let added = rest.into_iter().flatten().chain(new().map(Ok));
@@ -104,6 +108,11 @@ impl Plan {
         }))
     }
 
+    /// In the order in which newcomers ask for them.
+    pub(super) fn chunks(&self) -> Vec<Digest> {
+        self.subtrees.iter().map(|subtree| subtree.digest).collect()
+    }
+
     /// `None` if there is no such chunk, or it would be too large.
     pub(super) fn events_of(&self, view: &View, digest: Digest) -> Result<Option<Events>> {
         let Some(subtree) = self.subtrees.iter().find(|subtree| subtree.digest == digest) else {
@@ -111,7 +120,7 @@ impl Plan {
         };
         let members = self.state.entries(view, subtree.prefix).map(|entry| Ok(entry?.event));
         let members = members.collect::<Result<Vec<_>>>()?;
-        let events = self.with_chains(view, &members, &HashSet::new())?;
+        let events = self.with_chains(view, &members, &HashSet::new(), &mut self.hashes.lock())?;
         let members = HashSet::<_>::from_iter(members);
         let listed = |event: PackedEvent| match members.contains(&event.index) {
             true => (Listing::State, event),
@@ -130,12 +139,13 @@ impl Plan {
         view: &View,
         roots: &[EventIndex],
         known: &HashSet<EventIndex>,
+        hashes: &mut KnownHashes,
     ) -> Result<Option<Vec<PackedEvent>>> {
         let (mut events, mut bytes) = (HashMap::new(), 0);
         let (mut next, mut seen) = (roots.to_vec(), HashSet::<_>::from_iter(roots.to_vec()));
         while !next.is_empty() && bytes <= MAX_JSON_BYTES {
             next.sort_unstable();
-            view.visit_packed(&std::mem::take(&mut next), |event| {
+            view.visit_packed(&std::mem::take(&mut next), hashes, |event| {
                 let cited = event.auth.iter().copied();
                 let is_new = |cited: &_| !self.spine.contains(cited) && !known.contains(cited);
                 next.extend(cited.filter(|cited| is_new(cited) && seen.insert(*cited)));

@@ -6,7 +6,7 @@
 use std::{collections::HashMap, io, vec};
 
 use ruma::RoomId;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use serde_json::value::RawValue;
 use wade_graph::{
     EventHash, Listed, MAX_PDU_BYTES, OwnMembership, PackedPdu, RoomVersion, Unverified,
@@ -25,6 +25,7 @@ struct Record<'a> {
     /// How far back each is among the IDs so far, or 0 for the next of the spelt ones.
     auth: Vec<u32>,
     parents: Vec<u32>,
+    #[serde(serialize_with = "all_at_once")]
     rest: &'a [u8],
 }
 
@@ -32,11 +33,17 @@ struct Record<'a> {
 pub(super) struct Records<'a> {
     /// Apart from the rest, since they would only spoil its compression.
     spelt: Vec<EventHash>,
+    #[serde(serialize_with = "all_at_once")]
     compressed: &'a [u8],
 }
 
+/// serde would write the same bytes one by one.
+fn all_at_once<S: Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
+    to.serialize_bytes(bytes)
+}
+
 pub(super) fn write(events: &Events, out: Vec<u8>) -> io::Result<Vec<u8>> {
-    let (mut places, mut count) = (HashMap::<_, u32>::new(), 0);
+    let (mut places, mut count) = (HashMap::<_, u32>::with_capacity(3 * events.len()), 0);
     let (mut spelt, mut records) = (Vec::new(), Vec::new());
     for (listing, event) in events {
         let PackedPdu { auth, parents, rest } = &event.pdu;

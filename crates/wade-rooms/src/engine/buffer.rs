@@ -390,7 +390,7 @@ impl WriteBuffer {
         self.outside.save(&self.cache, &mut self.batch);
         let (room, mut batch) = (self.cache.number, std::mem::take(&mut self.batch));
         let mut draft = std::mem::take(&mut self.draft);
-        draft.auth_edges.iter().for_each(|&(cited, citer)| batch.add_auth_edge(room, cited, citer));
+        batch.add_auth_edges(room, &draft.auth_edges);
         draft.nodes.iter().for_each(|(&id, node)| batch.add_state_node(room, id, node));
         draft.metas.iter().for_each(|(&at, meta)| batch.set_event_meta(room, at, meta));
         draft.log.values().for_each(|row| batch.set_log_row(room, row));

@@ -7,7 +7,7 @@ use ruma::OwnedEventId;
 use wade_graph::{AuthEvents, Draft, Event, EventIndex, Graph, PackedPdu};
 
 use crate::{
-    PackedEvent, Result, View,
+    KnownHashes, PackedEvent, Result, View,
     redactions::{is_by_same_server, may_redact, target_of},
 };
 
@@ -97,11 +97,12 @@ impl View {
     pub fn visit_packed(
         &self,
         indexes: &[EventIndex],
+        known: &mut KnownHashes,
         mut visit: impl FnMut(PackedEvent),
     ) -> Result<()> {
         let store = &self.cache.store;
         for some in indexes.chunks(BULK) {
-            for mut packed in store.packed_events(self.cache.number, some)? {
+            for mut packed in store.packed_events(self.cache.number, some, known)? {
                 if store.may_be_targeted(packed.hash) {
                     packed.pdu = PackedPdu::of(
                         &self.for_servers(self.shown(self.event(packed.index)?)?)?.pdu,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ruma::ServerName;
-use wade_graph::{Event, EventIndex, FullState, Graph, Pdu, Prefix};
+use wade_graph::{Event, EventIndex, FullState, Graph, Pdu};
 
 use crate::{Result, View};
 
@@ -16,10 +16,7 @@ impl View {
 
     /// The unlisted unproven events that `state` has, or has in its auth chain.
     pub(crate) fn unproven_behind(&self, state: FullState) -> Result<Vec<EventIndex>> {
-        let events = state.entries(self, Prefix::ALL).map(|entry| Ok(entry?.event));
-        let events = events.collect::<Result<Vec<_>>>()?;
-        let all = self.auth_chain(events.iter().copied())?.chain(events.iter().copied());
-        Ok(all.filter(|index| self.status.unproven.unlisted().contains(index)).collect())
+        self.status.unproven.behind(self, state.state())
     }
 
     /// The pushed events that still wait for others.

@@ -6,7 +6,7 @@ use ruma::{RoomId, ServerName, api::Direction};
 use wade_graph::{Body, Event, EventHash, EventIndex, Membership, Node, NodeId, PackedPdu};
 
 use super::{
-    EventMeta, RoomNumber, index_of,
+    EventMeta, KnownHashes, RoomNumber, index_of,
     record::{AuthNumbers, Hashes, PackedEvent, Record, Summary, garbled, gone},
 };
 use crate::{
@@ -40,6 +40,10 @@ impl Records {
     fn get(&self, index: EventIndex) -> Result<&[u8]> {
         self.0.get(&index.0.into()).map(Vec::as_slice).ok_or_else(gone)
     }
+
+    fn open(&self, indexes: &[EventIndex]) -> Result<Vec<(EventIndex, Record<'_>)>> {
+        indexes.iter().map(|&index| Ok((index, unpack(self.get(index)?)?))).collect()
+    }
 }
 
 impl Store {
@@ -50,22 +54,24 @@ impl Store {
         id: &RoomId,
         indexes: &[EventIndex],
     ) -> Result<Vec<Event>> {
-        self.packed_events(room, indexes)?.into_iter().map(|event| event.unpack(id)).collect()
+        let bytes = self.of_events(Table::Events, room, indexes.iter().copied())?;
+        let records = bytes.open(indexes)?;
+        let hashes = self.hashes_of(room, records.iter().flat_map(|(at, it)| it.mentions(*at)))?;
+        let packed = records.into_iter().map(|(at, it)| it.packed(at, |it| hashes.hash(it)));
+        packed.map(|event| event?.unpack(id)).collect()
     }
 
-    /// In the order asked for.
+    /// In the order asked for. `known` must be of this room.
     pub fn packed_events(
         &self,
         room: RoomNumber,
         indexes: &[EventIndex],
+        known: &mut KnownHashes,
     ) -> Result<Vec<PackedEvent>> {
         let bytes = self.of_events(Table::Events, room, indexes.iter().copied())?;
-        let records =
-            indexes.iter().map(|&index| Ok((index, unpack::<Record<'_>>(bytes.get(index)?)?)));
-        let records = records.collect::<Result<Vec<_>>>()?;
-        let mentioned = records.iter().flat_map(|(index, record)| record.mentions(*index));
-        let hashes = self.hashes_of(room, mentioned)?;
-        records.into_iter().map(|(index, record)| record.packed(index, &hashes)).collect()
+        let records = bytes.open(indexes)?;
+        known.learn(self, room, records.iter().flat_map(|(at, it)| it.mentions(*at)))?;
+        records.into_iter().map(|(at, it)| it.packed(at, |it| known.hash(it))).collect()
     }
 
     pub fn event(&self, room: RoomNumber, id: &RoomId, index: EventIndex) -> Result<Event> {
@@ -329,8 +335,10 @@ impl Batch {
         self.push_at_position(sql, params![room, event]);
     }
 
-    pub fn add_auth_edge(&mut self, room: RoomNumber, cited: EventIndex, citer: EventIndex) {
-        self.changes.cite(room, cited, citer);
+    /// Each is an event and a state event that cites it.
+    pub fn add_auth_edges(&mut self, room: RoomNumber, edges: &BTreeSet<(EventIndex, EventIndex)>) {
+        let edges = edges.iter().map(|&(cited, citer)| (room, cited, citer));
+        self.changes.citations.append(&mut edges.collect());
     }
 
     pub fn add_redaction(&mut self, room: RoomNumber, target: EventHash, redaction: EventIndex) {

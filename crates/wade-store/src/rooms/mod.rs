@@ -6,6 +6,7 @@ mod event_meta;
 mod events;
 mod expiry;
 mod grounds;
+mod known_hashes;
 mod late_rows;
 mod log;
 mod memberships;
@@ -29,6 +30,7 @@ pub use self::{
     event_meta::{AuthResult, EventMeta, Provenance, Provisional, Verdict},
     events::{EventRecord, Found},
     grounds::{FullGround, Grounds, PartialGround, StateBefore},
+    known_hashes::KnownHashes,
     log::{Display, LogIndex, LogRow, Mark},
     memberships::{MembershipRecord, Outside},
     moved_rows::HistoryIndex,

@@ -129,9 +129,9 @@ impl Record<'_> {
         has_changed.then(|| pack(&self))
     }
 
-    pub(super) fn packed(self, index: EventIndex, hashes: &Hashes) -> Result<PackedEvent> {
+    pub(super) fn packed(self, index: EventIndex, hash_of: impl Fn(EventIndex) -> Result<EventHash>) -> Result<PackedEvent> {
         let parent = |parent: &Parent| match *parent {
-            Parent::Back(distance) => hashes.hash(EventIndex(index.0.wrapping_sub(distance))),
+            Parent::Back(distance) => hash_of(EventIndex(index.0.wrapping_sub(distance))),
             Parent::Unheld(hash) => Ok(hash),
         };
         let pdu = PackedPdu {
@@ -139,12 +139,12 @@ impl Record<'_> {
                 .auth
                 .iter()
                 .take(self.cited)
-                .map(|&cited| hashes.hash(cited))
+                .map(|&cited| hash_of(cited))
                 .collect::<Result<_>>()?,
             parents: self.parents.iter().map(parent).collect::<Result<_>>()?,
             rest: self.rest.to_vec(),
         };
-        Ok(PackedEvent { index, hash: hashes.hash(index)?, auth: self.auth, pdu })
+        Ok(PackedEvent { index, hash: hash_of(index)?, auth: self.auth, pdu })
     }
 }
 

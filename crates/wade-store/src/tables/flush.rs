@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Changes, Layout, Table, block, cache::Block};
+use super::{Changes, Layout, Table, block};
 use crate::{
     Result, Transaction,
     numbers::RoomNumber,
@@ -17,11 +17,11 @@ pub(super) fn flush(
     older: &Changes,
     newer: &Changes,
     to: &mut dyn Transaction,
-    mut written: impl FnMut(Block),
+    mut written: impl FnMut((Table, RoomNumber, u64, Option<&[u8]>)),
 ) -> Result<()> {
     let added = older.records.iter().chain(&newer.records).map(|(&key, it)| (key, Some(&**it)));
     let removed = newer.removals.records.iter().map(|&key| (key, None));
-    let records = Vec::from_iter(BTreeMap::from_iter(added.chain(removed)));
+    let records = latest(added.chain(removed));
     let block_of = |(table, room, number): (Table, RoomNumber, u64)| {
         (table, room, table.layout().block_of(number))
     };
@@ -44,11 +44,11 @@ pub(super) fn flush(
             let (_, room, number) = block_of(records[0].0);
             let records = records.iter().map(|&((.., number), record)| (number, record));
             let block = updated_block(layout, number, old_blocks.remove(&(room, number)), records)?;
-            match &block {
-                Some(block) => rows.push(params![room, number, block.as_slice()]),
+            written((table, room, number, block.as_deref()));
+            match block {
+                Some(block) => rows.push(params![room, number, block]),
                 None => to.execute(layout.remove, &[room.into(), number.into()])?,
             }
-            written((table, room, number, block));
         }
         to.insert_each(layout.put, &rows)?;
     }
@@ -73,6 +73,14 @@ pub(super) fn flush(
     to.insert_each("INSERT INTO citers VALUES (?1, ?2, ?3)", &Vec::from_iter(rows))
 }
 
+/// The last value of each key, in the order of the keys. That is quick for a few runs that are in order already.
+fn latest<K: Ord + Copy, V: Copy>(entries: impl Iterator<Item = (K, V)>) -> Vec<(K, V)> {
+    let mut entries = Vec::from_iter(entries);
+    entries.sort_by_key(|entry| entry.0);
+    entries.dedup_by(|later, kept| (later.0 == kept.0).then(|| *kept = *later).is_some());
+    entries
+}
+
 /// `None` removes a record, and a block that is left without any.
 fn updated_block<'a>(
     layout: &Layout,
@@ -91,7 +99,7 @@ fn updated_block<'a>(
     }
     let old = old.iter().map(|(offset, record)| (*offset, Some(&**record)));
     let new = records.map(|(number, record)| (offset(number), record));
-    let all = BTreeMap::from_iter(old.chain(new)).into_iter();
+    let all = latest(old.chain(new)).into_iter();
     let block = block::write(all.filter_map(|(offset, record)| Some((offset, record?))));
     Ok(Some(block).filter(|block| !block.is_empty()))
 }

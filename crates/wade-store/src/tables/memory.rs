@@ -100,7 +100,10 @@ impl Memory {
         let (mut sweep_step, mut blocks) = (None, Vec::new());
         if weight.is_none() {
             to.execute("DELETE FROM recent", &[])?;
-            let keep = |block: Block| blocks.extend(self.cache_of(block.0).and(Some(block)));
+            let keep = |(table, room, number, block): (_, _, _, Option<&[u8]>)| {
+                let copy = |_| (table, room, number, block.map(<[u8]>::to_vec));
+                blocks.extend(self.cache_of(table).map(copy));
+            };
             flush::flush(&self.changes, changes, to, keep)?;
             let added = self.changes.hashes().chain(changes.hashes()).count();
             // Twice as fast as they come, so that it ends.

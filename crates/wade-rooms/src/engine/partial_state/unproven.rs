@@ -12,6 +12,7 @@ use wade_graph::{Body, Event, EventIndex, Graph, Pdu, State, Unverified, Verifie
 use crate::{
     Authenticity, Result,
     engine::{Engine, Merges},
+    unproven::is_in,
 };
 
 impl Engine {
@@ -69,25 +70,9 @@ impl Engine {
         events.iter().for_each(|event| _ = unproven.unlisted.remove(event));
     }
 
-    /// The same for a `state` at our join that no resync has brought. It takes time in proportion to
-    /// the unlisted events and to what cites them.
+    /// The same for a `state` at our join that no resync has brought.
     pub(crate) fn list_unproven_behind(&mut self, state: State) -> Result<()> {
-        let (mut listed, mut fruitless) = (Vec::new(), BTreeSet::new());
-        for &event in self.unproven.unlisted.iter().rev() {
-            let (mut unvisited, mut visited) = (vec![(event, event)], BTreeSet::from([event]));
-            let mut is_listed = self.is_in(state, event)?;
-            while !is_listed && let Some((cited, after)) = unvisited.pop() {
-                let citers = self.buffer.citers(cited, after)?;
-                unvisited.extend(citers.last().map(|&last| (cited, last)));
-                for citer in citers.into_iter().filter(|it| !fruitless.contains(it)) {
-                    if !is_listed && visited.insert(citer) {
-                        is_listed = self.is_in(state, citer)?;
-                        unvisited.push((citer, citer));
-                    }
-                }
-            }
-            if is_listed { listed.push(event) } else { fruitless.extend(visited) }
-        }
+        let listed = self.unproven.behind(&self.buffer, state)?;
         if !listed.is_empty() {
             self.list_unproven(&listed);
         }
@@ -95,8 +80,7 @@ impl Engine {
     }
 
     pub(crate) fn is_in(&self, state: State, event: EventIndex) -> Result<bool> {
-        let Some(entry) = self.buffer.event(event)?.entry() else { return Ok(false) };
-        Ok(state.get(&self.buffer, entry.slot)? == Some(entry))
+        is_in(&self.buffer, state, event)
     }
 
     /// What a peer's `state` before `event` may have: no forgery, nothing unlisted, and nothing that
