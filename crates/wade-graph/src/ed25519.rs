@@ -92,6 +92,7 @@ impl VerifyKey {
 }
 
 /// It holds if `[s]B - [k]A` encodes to `r`, where `A` is the key.
+#[derive(Clone)]
 struct Equation {
     key: VerifyKey,
     r: [u8; 32],
@@ -137,7 +138,7 @@ fn solve(equations: &[Equation]) -> Vec<[u8; 32]> {
     solve_by_tables(equations)
 }
 
-/// They share only the inversion that encoding a point takes.
+/// Without lanes, they share only the inversion that encoding a point takes.
 fn solve_by_tables(equations: &[Equation]) -> Vec<[u8; 32]> {
     let point = |it: &Equation| {
         let build = |width| Multiples::of(it.key.negated, width);

@@ -15,8 +15,12 @@ impl EventHash {
     }
 
     pub fn parse(id: &str) -> Option<Self> {
+        Self::from_base64(id.strip_prefix('$')?)
+    }
+
+    pub(crate) fn from_base64(text: &str) -> Option<Self> {
         let mut hash = [0; 32];
-        let length = URL_SAFE_NO_PAD.decode_slice(id.strip_prefix('$')?, &mut hash).ok()?;
+        let length = URL_SAFE_NO_PAD.decode_slice(text, &mut hash).ok()?;
         (length == hash.len()).then_some(Self(hash))
     }
 

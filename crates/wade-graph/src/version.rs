@@ -29,7 +29,7 @@ impl RoomVersion {
     /// The create event that every other event of `room` cites by its `room_id` alone, from version 12 on.
     pub fn implied_create(self, room: &RoomId) -> Option<EventHash> {
         self.rules().authorization.room_create_event_id_as_room_id.then_some(())?;
-        EventHash::parse(&room.as_str().replacen('!', "$", 1))
+        EventHash::from_base64(room.as_str().strip_prefix('!')?)
     }
 
     pub const ALL: [Self; 7] =

@@ -8,7 +8,8 @@ use tokio::{
     sync::Semaphore,
     time::Instant,
 };
-use wade_tasks::{blocking, joined};
+use tokio_util::task::AbortOnDropHandle;
+use wade_tasks::{blocking, joined, spawn};
 
 /// A tenth of a busy processor. With less, a neighbour that never rests would keep a resync from
 /// its ten minutes, and a lock that such a thread held would be held for too long (journal/the-resync.md).
@@ -83,6 +84,27 @@ impl Drop for Pool {
     }
 }
 
+/// Runs `work` on a blocking thread, once one of `threads` is free.
+///
+/// A task of its own waits for that. A caller that is set aside unpolled would be handed the next free
+/// thread and never use it, and a few such would stop all work for good.
+pub(crate) async fn on_one_of<T: Send + 'static>(
+    threads: &Arc<Semaphore>,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    let run = |permit| {
+        joined(blocking(move || {
+            let _permit = permit;
+            work()
+        }))
+    };
+    if let Ok(permit) = threads.clone().try_acquire_owned() {
+        return run(Some(permit)).await;
+    }
+    let permit = threads.clone().acquire_owned();
+    joined(AbortOnDropHandle::new(spawn(async move { run(permit.await.ok()).await }))).await
+}
+
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
@@ -98,23 +120,22 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_caller_that_is_left_unpolled_keeps_no_thread_from_the_next() {
+        let threads = Arc::new(Semaphore::new(1));
+        let busy = threads.acquire().await.unwrap();
+        let mut set_aside = std::pin::pin!(on_one_of(&threads, || 1));
+        assert!(futures_util::FutureExt::now_or_never(&mut set_aside).is_none());
+        drop(busy);
+
+        assert_eq!(tokio::time::timeout(MINUTE, on_one_of(&threads, || 2)).await, Ok(2));
+        assert_eq!(set_aside.await, 1);
+    }
+
+    #[tokio::test]
     async fn background_work_yields_to_its_caller_and_leaves_the_caller_as_it_was() {
         let niceness = || rustix::process::getpriority_process(None).unwrap();
         let before = niceness();
         assert_eq!(Background::new(1, MINUTE).run(niceness).await, (before + NICENESS).min(19));
         assert_eq!(niceness(), before);
     }
-}
-
-/// Runs `work` on a blocking thread, once one of `threads` is free.
-pub(crate) async fn on_one_of<T: Send + 'static>(
-    threads: &Arc<Semaphore>,
-    work: impl FnOnce() -> T + Send + 'static,
-) -> T {
-    let permit = threads.clone().acquire_owned().await;
-    joined(blocking(move || {
-        let _permit = permit;
-        work()
-    }))
-    .await
 }

@@ -121,7 +121,8 @@ impl Snapshots {
     fn present_plan(&self, room: &Room, view: &View) -> Result<Arc<Plan>> {
         let present = view.status().state.full().ok_or(wade_rooms::Error::PartialState)?;
         let mut kept_until = Instant::now();
-        if let Some(plan) = self.find(room.id(), |newest| newest.plan.is_some()).and_then(|c| c.plan)
+        if let Some(plan) =
+            self.find(room.id(), |newest| newest.plan.is_some()).and_then(|c| c.plan)
             && plan.is_near(view, present)?
         {
             if Instant::now() < plan.kept_until || !plan.is_tainted(view)? {
@@ -131,7 +132,10 @@ impl Snapshots {
         }
         let plan = Arc::new(Plan::cut(view, present, kept_until)?);
         let chunk_file = Arc::downgrade(&self.add(room.id(), plan.id, Some(plan.clone()))?);
-        spawn_worker("snapshot packing", self.clone().pack_all(room.clone(), chunk_file, plan.clone()));
+        spawn_worker(
+            "snapshot packing",
+            self.clone().pack_all(room.clone(), chunk_file, plan.clone()),
+        );
         Ok(plan)
     }
 

@@ -73,8 +73,8 @@ mod view;
 mod writer;
 
 pub use wade_store::rooms::{
-    ClientTransaction, Display, HistoryIndex, LogIndex, Mark, MembershipRecord, OutboxIndex,
-    KnownHashes, Outside, PackedEvent, StateBefore,
+    ClientTransaction, Display, HistoryIndex, KnownHashes, LogIndex, Mark, MembershipRecord,
+    OutboxIndex, Outside, PackedEvent, StateBefore,
 };
 
 #[cfg(all(fuzzing, not(test)))]

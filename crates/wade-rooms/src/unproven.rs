@@ -24,7 +24,11 @@ impl Unproven {
 
     /// The unlisted events that `state` has, or has in its auth chain. It takes time in proportion to those
     /// and to what cites them, and not to the state.
-    pub(crate) fn behind<G: Graph>(&self, graph: &G, state: State) -> Result<Vec<EventIndex>, G::Error> {
+    pub(crate) fn behind<G: Graph>(
+        &self,
+        graph: &G,
+        state: State,
+    ) -> Result<Vec<EventIndex>, G::Error> {
         let (mut listed, mut fruitless) = (BTreeSet::new(), BTreeSet::new());
         for &event in self.unlisted.iter().rev() {
             let (mut unvisited, mut visited) = (vec![(event, event)], BTreeSet::from([event]));
@@ -45,7 +49,11 @@ impl Unproven {
     }
 }
 
-pub(crate) fn is_in<G: Graph>(graph: &G, state: State, event: EventIndex) -> Result<bool, G::Error> {
+pub(crate) fn is_in<G: Graph>(
+    graph: &G,
+    state: State,
+    event: EventIndex,
+) -> Result<bool, G::Error> {
     let Some(entry) = graph.event(event)?.entry() else { return Ok(false) };
     Ok(state.get(graph, entry.slot)? == Some(entry))
 }

@@ -6,6 +6,8 @@
 mod avx2;
 mod ifma;
 mod numbers;
+mod table;
+mod tabled;
 
 use super::Equation;
 

@@ -131,7 +131,7 @@ fn every_way_comes_to_the_point_that_dalek_does_while_a_key_earns_its_tables() {
     }
 }
 
-/// The signatures of a room of 2,400 servers, 32 at a time and in the order of a resync.
+/// The signatures of a room of 2,400 servers, 64 at a time and in the order of a resync.
 #[test]
 #[ignore = "it only prints times, and needs an optimized build"]
 fn what_each_way_costs() {
@@ -144,7 +144,7 @@ fn what_each_way_costs() {
     }
     for (way, solve) in every_way() {
         let start = std::time::Instant::now();
-        assert_eq!(equations.chunks(32).flat_map(solve).count(), equations.len());
+        assert_eq!(equations.chunks(64).flat_map(solve).count(), equations.len());
         println!("{way:12} {:.1?} a signature", start.elapsed() / equations.len() as u32);
     }
 }

@@ -138,7 +138,7 @@ fn read(
     let Signatures::Own { key_version, signature } = parts.signatures else { return None };
     // The content hash is right if it is left out, since unpacking then works it out.
     let is_usual = !key_version.contains(RESERVED)
- && matches!(parts.state_key, StateKey::Sender)
+        && matches!(parts.state_key, StateKey::Sender)
         && phrases::stands_for(parts.kind, "m.room.member")
         && parts.hashes.is_none()
         && signature.len() == 64

@@ -23,8 +23,8 @@ use crate::{
     },
 };
 
-/// So many parsed events stay in a core's own cache until they are dropped.
-const PARSED_AT_ONCE: usize = 32;
+/// So many events stay in a core's own cache until they are dropped, and their signatures share an inversion.
+const READ_AT_ONCE: usize = 64;
 /// The writer takes as long over one parsed event as over so many that stay packed.
 const PACKED_FOR_ONE_PARSED: usize = 4;
 
@@ -113,8 +113,8 @@ impl PeerClient {
         let (mut precheck, mut cost) = (Precheck::new(&view, &loading.standpoints), 0);
         let (mut checked, mut keyless, mut members) = (Vec::new(), Vec::new(), Vec::new());
         while reader.has_more() && cost < BATCH * PACKED_FOR_ONE_PARSED {
-            let mut events = Vec::with_capacity(PARSED_AT_ONCE);
-            while reader.has_more() && events.len() < PARSED_AT_ONCE {
+            let mut events = Vec::with_capacity(READ_AT_ONCE);
+            while reader.has_more() && events.len() < READ_AT_ONCE {
                 let next = reader.next(view.version(), view.id());
                 let (listing, event) = next.ok_or_else(|| malformed(&self.server))?;
                 members.extend((listing == Listing::State).then(|| event.listed()).flatten());

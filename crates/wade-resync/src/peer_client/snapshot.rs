@@ -44,8 +44,13 @@ const JUDGED_AFTER: Duration = Duration::from_secs(45);
 const TIMEOUTS_FOR_ALL: u32 = 27;
 
 impl PeerClient {
-    /// The state that `manifest` describes. The room then holds all of its members that verify.
-    pub(super) async fn gather(&self, manifest: Manifest, timeout: Duration) -> Result<StateIds> {
+    /// The state that `manifest` describes, for which we `asked` then. The room then holds all of its members that verify.
+    pub(super) async fn gather(
+        &self,
+        manifest: Manifest,
+        asked: time::Instant,
+        timeout: Duration,
+    ) -> Result<StateIds> {
         let (room, source) = (self.room.id(), &self.server);
         let unsound = || Failure::bad_answer(source, "chunks are missing, empty or overlapping");
         let subtrees = manifest.subtrees().ok_or_else(unsound)?;
@@ -56,7 +61,7 @@ impl PeerClient {
         tracing::info!(%room, %source, chunks, seeders, "downloading the state");
 
         if chunks >= MANY_CHUNKS {
-            time::sleep(FIRST_MESSAGE).await;
+            time::sleep_until(asked + FIRST_MESSAGE).await;
         }
         let witnesses = Witnesses::of(&self.room).await?;
         let loading = Loading::new(self.way_in(), &manifest.redacted);

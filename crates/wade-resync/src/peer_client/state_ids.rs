@@ -13,6 +13,7 @@ use serde::{
     Deserialize,
     de::{Error as _, IgnoredAny},
 };
+use tokio::time::Instant;
 use wade_graph::{Event, EventHash, FullState, Graph};
 use wade_keys::Route;
 use wade_net::{Error::BadAnswer, Limits};
@@ -116,11 +117,12 @@ impl PeerClient {
     /// Fetches a large room's members too, since their IDs alone would cost a third as much.
     async fn first_state_ids(&self, event: &EventId, timeout: Duration) -> Result<StateIds> {
         let _turn = self.whole_states().take(self.room.id()).await;
+        let asked = Instant::now();
         let mut answer = self.ask_for_ids(event, Some(manifest::PARAMETER.into()), timeout).await?;
         let snapshot_route =
             if self.route == Route::StateAtJoin { Route::Snapshot } else { Route::State };
         match answer.manifest.take() {
-            Some(manifest) => self.by(snapshot_route).gather(manifest, timeout).await,
+            Some(manifest) => self.by(snapshot_route).gather(manifest, asked, timeout).await,
             None => self.ids_in(answer, None),
         }
     }

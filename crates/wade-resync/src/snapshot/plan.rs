@@ -91,7 +91,9 @@ impl Plan {
         let in_chunks = HashSet::from_iter(old().map(|entry| entry.event));
         let roots = Vec::from_iter(new().map(|entry| entry.event));
         let hashes = &mut KnownHashes::default();
-        let Some(events) = self.with_chains(view, &roots, &in_chunks, hashes)? else { return Ok(None) };
+        let Some(events) = self.with_chains(view, &roots, &in_chunks, hashes)? else {
+            return Ok(None);
+        };
         let rest =
             (self.chunked == Prefix::MEMBERS).then(|| state.entries(view, Prefix::NOT_MEMBERS));
         let added = rest.into_iter().flatten().chain(new().map(Ok));

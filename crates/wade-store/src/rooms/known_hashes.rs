@@ -41,13 +41,15 @@ impl KnownHashes {
         if self.0.len() > MAX_RUNS {
             self.0.clear();
         }
-        let mut runs = Vec::from_iter(events.filter(|&it| self.get(it).is_none()).map(|it| it.0 / RUN));
+        let mut runs =
+            Vec::from_iter(events.filter(|&it| self.get(it).is_none()).map(|it| it.0 / RUN));
         runs.sort_unstable();
         runs.dedup();
         let numbers = runs.into_iter().flat_map(|run| (0..RUN).map(move |nth| run * RUN + nth));
         for (number, hash) in store.records(Table::Hashes, room, numbers.map(u64::from))? {
             let (number, hash) = (number as u32, hash.try_into().map_err(|_| garbled())?);
-            self.0.entry(number / RUN).or_default()[(number % RUN) as usize] = Some(EventHash(hash));
+            self.0.entry(number / RUN).or_default()[(number % RUN) as usize] =
+                Some(EventHash(hash));
         }
         Ok(())
     }

@@ -129,7 +129,11 @@ impl Record<'_> {
         has_changed.then(|| pack(&self))
     }
 
-    pub(super) fn packed(self, index: EventIndex, hash_of: impl Fn(EventIndex) -> Result<EventHash>) -> Result<PackedEvent> {
+    pub(super) fn packed(
+        self,
+        index: EventIndex,
+        hash_of: impl Fn(EventIndex) -> Result<EventHash>,
+    ) -> Result<PackedEvent> {
         let parent = |parent: &Parent| match *parent {
             Parent::Back(distance) => hash_of(EventIndex(index.0.wrapping_sub(distance))),
             Parent::Unheld(hash) => Ok(hash),

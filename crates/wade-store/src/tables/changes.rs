@@ -71,10 +71,6 @@ impl Changes {
         self.named.insert((table, room, name.to_vec()), record);
     }
 
-    pub(crate) fn cite(&mut self, room: RoomNumber, cited: EventIndex, citer: EventIndex) {
-        self.citations.insert((room, cited, citer));
-    }
-
     pub(crate) fn extend(&mut self, later: Self) {
         if self.is_empty() {
             *self = later;

@@ -38,7 +38,7 @@ impl Model {
         batch.changes.put(Table::Hashes, room, index.0.into(), hash.0.to_vec());
         self.hashes.push(hash);
         let cited = EventIndex(rng.random_range(0..3));
-        batch.add_auth_edge(room, cited, index);
+        batch.add_auth_edges(room, &[(cited, index)].into());
         self.citers.insert((cited, index));
     }
 

@@ -8,6 +8,9 @@ pub(super) const MASK: u64 = (1 << BITS) - 1;
 /// One number in base `2^51`, lowest limb first.
 pub(super) type Limbs = [u64; 5];
 
+/// One number as tables have it: each word holds a limb's lower 26 bits, and from bit 32 on its rest.
+pub(super) type Packed = [u64; 5];
+
 pub(super) const ZERO: Limbs = [0; 5];
 pub(super) const ONE: Limbs = [1, 0, 0, 0, 0];
 /// The curve's constant, `-121665 / 121666`.
@@ -15,6 +18,15 @@ pub(super) const D: Limbs =
     [0x34dca135978a3, 0x1a8283b156ebd, 0x5e7a26001c029, 0x739c663a03cbb, 0x52036cee2b6ff];
 pub(super) const ROOT_OF_MINUS_ONE: Limbs =
     [0x61b274a0ea0b0, 0xd5a5fc8f189d, 0x7ef5e9cbd0c60, 0x78595a6804c9e, 0x2b8324804fc1d];
+
+pub(super) const fn packed(mut limbs: Limbs) -> Packed {
+    let mut i = 0;
+    while i < 5 {
+        limbs[i] = limbs[i] & ((1 << 26) - 1) | limbs[i] >> 26 << 32;
+        i += 1;
+    }
+    limbs
+}
 
 /// The number is little-endian, and its last bit is ignored.
 pub(super) fn decode(bytes: &[u8; 32]) -> Limbs {
@@ -38,6 +50,32 @@ pub(super) fn encode(limbs: Limbs) -> [u8; 32] {
     bytes[..16].copy_from_slice(&(a | b << 51 | c << 102).to_le_bytes());
     bytes[16..].copy_from_slice(&(c >> 26 | d << 25 | e << 76).to_le_bytes());
     bytes
+}
+
+/// A point's encoding is its `y`, and the lowest bit of its `x`.
+pub(super) fn encode_points<const N: usize>(
+    x: [[u8; 32]; N],
+    mut y: [[u8; 32]; N],
+) -> [[u8; 32]; N] {
+    y.iter_mut().zip(x).for_each(|(y, x)| y[31] |= x[0] << 7);
+    y
+}
+
+/// The inverse of each, by one inversion. None may be zero. `step` is as for the next function.
+pub(super) fn inverses<F: Copy>(all: &[F], step: impl Fn(F, usize, &F) -> F) -> Vec<F> {
+    let Some((&first, rest)) = all.split_first() else { return Vec::new() };
+    let mut products = Vec::with_capacity(all.len());
+    products.push(first);
+    rest.iter().for_each(|it| products.push(step(products[products.len() - 1], 0, it)));
+    // The power `p - 2`.
+    let whole = products[rest.len()];
+    let mut inverse = step(to_the_p_minus_5_over_8(whole, &step), 3, &step(whole, 1, &whole));
+    for nth in (1..all.len()).rev() {
+        products[nth] = step(inverse, 0, &products[nth - 1]);
+        inverse = step(inverse, 0, &all[nth]);
+    }
+    products[0] = inverse;
+    products
 }
 
 /// The power `(p - 5) / 8 = 2^252 - 3`, from which both inverses and square roots follow.

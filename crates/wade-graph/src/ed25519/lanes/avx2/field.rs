@@ -2,10 +2,7 @@
 
 use std::arch::x86_64::*;
 
-use crate::ed25519::lanes::numbers::{self, Limbs, ONE};
-
-/// One carried number, with two limbs in each word.
-pub(super) type Packed = [u64; 5];
+use crate::ed25519::lanes::numbers::{self, Limbs, Packed, packed};
 
 /// The limbs of a *carried* number, which every product is, are hardly over their width. A factor's may be
 /// 3.3 times that on the right of [`Field::times`], so that 19 times one has 32 bits, and 9 times on its
@@ -131,27 +128,11 @@ impl Field {
     }
 
     #[target_feature(enable = "avx2")]
-    fn squared_and_times(mut self, squarings: usize, factor: &Self) -> Self {
+    pub(super) fn squared_and_times(mut self, squarings: usize, factor: &Self) -> Self {
         for _ in 0..squarings {
             self = self.squared();
         }
         self.times(factor)
-    }
-
-    /// The inverse of each, by one inversion. None may be zero.
-    #[target_feature(enable = "avx2")]
-    pub(super) fn inverses(all: &[Self]) -> Vec<Self> {
-        let (mut before, mut product) = (Vec::with_capacity(all.len()), Self::in_every_lane(ONE));
-        for number in all {
-            before.push(product);
-            product = product.times(number);
-        }
-        let cube = product.squared().times(&product);
-        let mut inverse = product.to_the_p_minus_5_over_8().squared_and_times(3, &cube);
-        for (place, number) in before.iter_mut().zip(all).rev() {
-            (*place, inverse) = (inverse.times(place), inverse.times(number));
-        }
-        before
     }
 
     /// The one encoding of each number, which must be carried.
@@ -160,15 +141,6 @@ impl Field {
         self.pack()
             .map(|pairs| numbers::encode(pairs.map(|it| (it & 0xffff_ffff) + (it >> 32 << 26))))
     }
-}
-
-pub(super) const fn packed(mut limbs: Limbs) -> Packed {
-    let mut i = 0;
-    while i < 5 {
-        limbs[i] = limbs[i] & ((1 << 26) - 1) | limbs[i] >> 26 << 32;
-        i += 1;
-    }
-    limbs
 }
 
 #[inline]

@@ -3,43 +3,31 @@
 //! The formulas are those of RFC 8032, section 5.1, which hold for every point. They differ from those of the
 //! eight lanes in carrying next to nothing: see [`Field`] for how large a factor may be.
 
-use super::field::{Field, Packed, packed};
-use crate::ed25519::lanes::numbers::{self, D, ONE, ROOT_OF_MINUS_ONE, ZERO};
+use super::field::Field;
+use crate::ed25519::lanes::{
+    numbers::{self, D, ONE, ROOT_OF_MINUS_ONE, ZERO},
+    table::{Addend, Term, sums_and_differences},
+};
 
 /// The point `(x / z, y / z)`, with `t = xy / z`. All four are carried.
 #[derive(Clone, Copy)]
-pub(super) struct Point {
+pub(crate) struct Point {
     x: Field,
     y: Field,
     z: Field,
     t: Field,
 }
 
-/// One point with `z = 1`, as an addition needs it.
-#[derive(Clone, Copy)]
-#[repr(align(64))]
-pub(super) struct Addend {
-    pub(super) y_plus_x: Packed,
-    y_minus_x: Packed,
-    pub(super) two_d_t: Packed,
-}
-
-pub(super) static IDENTITY: Addend =
-    Addend { y_plus_x: packed(ONE), y_minus_x: packed(ONE), two_d_t: packed(ZERO) };
-
-/// An addend, and whether it is to be subtracted.
-pub(super) type Term<'a> = (&'a Addend, bool);
-
 impl Point {
     #[target_feature(enable = "avx2")]
-    pub(super) fn identity() -> Self {
+    pub(crate) fn identity() -> Self {
         let (zero, one) = (Field::in_every_lane(ZERO), Field::in_every_lane(ONE));
         Self { x: zero, y: one, z: one, t: zero }
     }
 
     /// In every lane. The encoding must be that of a point of the curve.
     #[target_feature(enable = "avx2")]
-    pub(super) fn decode(encoding: &[u8; 32]) -> Self {
+    pub(crate) fn decode(encoding: &[u8; 32]) -> Self {
         let Self { x: zero, z, .. } = Self::identity();
         let y = Field::in_every_lane(numbers::decode(encoding));
         let u = y.squared().minus(&z).carried();
@@ -58,7 +46,8 @@ impl Point {
     /// Each one's `x` and `y` proper, by one inversion for all.
     #[target_feature(enable = "avx2")]
     fn coordinates(points: &[Self]) -> impl Iterator<Item = (Field, Field)> {
-        let inverses = Field::inverses(&Vec::from_iter(points.iter().map(|it| it.z)));
+        let all = Vec::from_iter(points.iter().map(|it| it.z));
+        let inverses = numbers::inverses(&all, |it, n, factor| it.squared_and_times(n, factor));
         points
             .iter()
             .zip(inverses)
@@ -66,18 +55,14 @@ impl Point {
     }
 
     #[target_feature(enable = "avx2")]
-    pub(super) fn encodings(points: &[Self]) -> impl Iterator<Item = [[u8; 32]; 4]> {
-        Self::coordinates(points).map(|(x, y)| {
-            let mut encodings = y.to_bytes();
-            for (encoding, x) in encodings.iter_mut().zip(x.to_bytes()) {
-                encoding[31] |= x[0] << 7;
-            }
-            encodings
-        })
+    pub(crate) fn encodings(points: &[Self]) -> Vec<[[u8; 32]; 4]> {
+        Self::coordinates(points)
+            .map(|(x, y)| numbers::encode_points(x.to_bytes(), y.to_bytes()))
+            .collect()
     }
 
     #[target_feature(enable = "avx2")]
-    pub(super) fn addends(points: &[Self]) -> impl Iterator<Item = [Addend; 4]> {
+    pub(crate) fn addends(points: &[Self]) -> impl Iterator<Item = [Addend; 4]> {
         Self::coordinates(points).map(|(x, y)| {
             let (sums, differences) = (y.plus(&x).carried().pack(), y.minus(&x).carried().pack());
             let products = times_two_d(&x.times(&y)).pack();
@@ -90,14 +75,14 @@ impl Point {
     }
 
     #[target_feature(enable = "avx2")]
-    pub(super) fn replaced_in(&self, lanes: [bool; 4], by: &Self) -> Self {
+    pub(crate) fn replaced_in(&self, lanes: [bool; 4], by: &Self) -> Self {
         let (x, y) = (self.x.replaced_in(lanes, &by.x), self.y.replaced_in(lanes, &by.y));
         Self { x, y, z: self.z.replaced_in(lanes, &by.z), t: self.t.replaced_in(lanes, &by.t) }
     }
 
     /// A doubling does not read `t`, so only the last one works it out.
     #[target_feature(enable = "avx2")]
-    pub(super) fn doubled(mut self, times: usize) -> Self {
+    pub(crate) fn doubled(mut self, times: usize) -> Self {
         for left in (0..times).rev() {
             let (a, b, half_c) = (self.x.squared(), self.y.squared(), self.z.squared());
             let (g, h) = (a.minus(&b), a.plus(&b));
@@ -113,7 +98,7 @@ impl Point {
 
     /// Once this point, twice, and so on.
     #[target_feature(enable = "avx2")]
-    pub(super) fn multiples(self) -> impl Iterator<Item = Self> {
+    pub(crate) fn multiples(self) -> impl Iterator<Item = Self> {
         let (two_d_t, two_z) = (times_two_d(&self.t), self.z.plus(&self.z));
         let (sum, difference) = (self.y.plus(&self.x), self.y.minus(&self.x));
         std::iter::successors(Some(self), move |it| {
@@ -123,9 +108,8 @@ impl Point {
 
     #[inline]
     #[target_feature(enable = "avx2")]
-    pub(super) fn plus_terms(&self, terms: &[Term; 4]) -> Self {
-        let sums = terms.map(|(it, less)| if less { &it.y_minus_x } else { &it.y_plus_x });
-        let differences = terms.map(|(it, less)| if less { &it.y_plus_x } else { &it.y_minus_x });
+    pub(crate) fn plus_terms(&self, terms: &[Term; 4]) -> Self {
+        let [sums, differences] = sums_and_differences(terms);
         let negative = Field::in_every_lane(ZERO).minus(&self.t);
         let t = self.t.replaced_in(terms.map(|(_, less)| less), &negative);
         let c = t.times(&Field::unpack(terms.map(|(it, _)| &it.two_d_t)));

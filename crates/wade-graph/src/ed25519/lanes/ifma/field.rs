@@ -2,7 +2,7 @@
 
 use std::arch::x86_64::*;
 
-use crate::ed25519::lanes::numbers::{self, BITS, Limbs, MASK};
+use crate::ed25519::lanes::numbers::{self, BITS, Limbs, MASK, Packed};
 
 /// One bit for each lane.
 pub(super) type LaneMask = __mmask8;
@@ -101,6 +101,20 @@ impl Field {
         Self([splat(a), splat(b), splat(c), splat(d), splat(e)])
     }
 
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub(super) fn unpack([a, b, c, d, e, f, g, h]: [&Packed; 8]) -> Self {
+        let mut limbs = [splat(0); 5];
+        for (i, limb) in limbs.iter_mut().enumerate() {
+            let at = |number: &Packed| number[i] as i64;
+            let words = _mm512_set_epi64(at(h), at(g), at(f), at(e), at(d), at(c), at(b), at(a));
+            let lower = _mm512_and_si512(words, splat(u32::MAX.into()));
+            *limb =
+                _mm512_add_epi64(lower, _mm512_slli_epi64::<26>(_mm512_srli_epi64::<32>(words)));
+        }
+        Self(limbs)
+    }
+
     /// Each number is little-endian, and its last bit is ignored.
     #[target_feature(enable = "avx512f,avx512ifma")]
     pub(super) fn from_bytes(numbers: &[[u8; 32]; 8]) -> Self {
@@ -187,14 +201,8 @@ impl Field {
         numbers::to_the_p_minus_5_over_8(self, |it, n, factor| it.squared_and_times(n, factor))
     }
 
-    /// The power `p - 2`.
     #[target_feature(enable = "avx512f,avx512ifma")]
-    pub(super) fn inverse(&self) -> Self {
-        self.to_the_p_minus_5_over_8().squared_and_times(3, &self.squared().times(self))
-    }
-
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    fn squared_and_times(mut self, squarings: usize, factor: &Self) -> Self {
+    pub(super) fn squared_and_times(mut self, squarings: usize, factor: &Self) -> Self {
         for _ in 0..squarings {
             self = self.squared();
         }

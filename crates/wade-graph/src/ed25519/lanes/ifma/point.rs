@@ -4,7 +4,10 @@
 //! small order, so no lane needs a case of its own.
 
 use super::field::{Field, LaneMask};
-use crate::ed25519::lanes::numbers::{D, ONE, ROOT_OF_MINUS_ONE, ZERO};
+use crate::ed25519::lanes::{
+    numbers::{self, D, ONE, ROOT_OF_MINUS_ONE, ZERO},
+    table::{Term, sums_and_differences},
+};
 
 /// The point `(x / z, y / z)`, with `t = xy / z`.
 #[derive(Clone, Copy)]
@@ -57,13 +60,13 @@ impl Point {
     }
 
     #[target_feature(enable = "avx512f,avx512ifma")]
-    pub(super) fn encode(&self) -> [[u8; 32]; 8] {
-        let inverse = self.z.inverse();
-        let mut encodings = self.y.times(&inverse).to_bytes();
-        for (encoding, x) in encodings.iter_mut().zip(self.x.times(&inverse).to_bytes()) {
-            encoding[31] |= x[0] << 7;
-        }
-        encodings
+    pub(super) fn encodings(points: &[Self]) -> Vec<[[u8; 32]; 8]> {
+        let all = Vec::from_iter(points.iter().map(|it| it.z));
+        let inverses = numbers::inverses(&all, |it, n, factor| it.squared_and_times(n, factor));
+        let encode = |(it, inverse): (&Self, _)| {
+            numbers::encode_points(it.x.times(&inverse).to_bytes(), it.y.times(&inverse).to_bytes())
+        };
+        points.iter().zip(inverses).map(encode).collect()
     }
 
     #[target_feature(enable = "avx512f,avx512ifma")]
@@ -74,18 +77,34 @@ impl Point {
 
     #[target_feature(enable = "avx512f,avx512ifma")]
     pub(super) fn plus(&self, other: &Addend) -> Self {
-        let a = self.y.minus(&self.x).carried().times(&other.y_minus_x);
-        let b = self.y.plus(&self.x).carried().times(&other.y_plus_x);
         let (c, d) = (self.t.times(&other.two_d_t), self.z.times(&other.two_z));
-        let (e, f) = (b.minus(&a).carried(), d.minus(&c).carried());
-        Fractions { e, f, g: d.plus(&c).carried(), h: b.plus(&a).carried() }.point()
+        self.added(&other.y_plus_x, &other.y_minus_x, &c, &d)
     }
 
-    /// A doubling does not read `t`, so only the last one works it out.
     #[target_feature(enable = "avx512f,avx512ifma")]
-    pub(super) fn times_16(&self) -> Self {
+    pub(super) fn plus_terms(&self, terms: &[Term; 8]) -> Self {
+        let [sums, differences] = sums_and_differences(terms);
+        let t = self.t.negated_in(lanes_where(|lane| terms[lane].1));
+        let c = t.times(&Field::unpack(terms.map(|(it, _)| &it.two_d_t)));
+        let d = self.z.plus(&self.z).carried();
+        self.added(&Field::unpack(sums), &Field::unpack(differences), &c, &d)
+    }
+
+    /// `c` is `2d` times both points' `t`, and `d` is twice both points' `z`.
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    fn added(&self, y_plus_x: &Field, y_minus_x: &Field, c: &Field, d: &Field) -> Self {
+        let a = self.y.minus(&self.x).carried().times(y_minus_x);
+        let b = self.y.plus(&self.x).carried().times(y_plus_x);
+        let (e, f) = (b.minus(&a).carried(), d.minus(c).carried());
+        Fractions { e, f, g: d.plus(c).carried(), h: b.plus(&a).carried() }.point()
+    }
+
+    /// A doubling does not read `t`, so only the last one works it out. There must be one at least.
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub(super) fn doubled(&self, times: usize) -> Self {
         let mut doubled = Fractions::twice(&self.x, &self.y, &self.z);
-        for _ in 0..3 {
+        for _ in 1..times {
             let Fractions { e, f, g, h } = &doubled;
             doubled = Fractions::twice(&e.times(f), &g.times(h), &f.times(g));
         }

@@ -7,11 +7,38 @@ use std::{
 
 use curve25519_dalek::Scalar;
 
-use super::point::{Addend, IDENTITY, Point, Term};
+use super::{
+    avx2::point::Point,
+    numbers::{ONE, Packed, ZERO, packed},
+};
 use crate::ed25519::{
     busy,
     multiples::{SCALAR_BITS, signed_digits},
 };
+
+/// One point with `z = 1`, as an addition needs it.
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+pub(super) struct Addend {
+    pub(super) y_plus_x: Packed,
+    pub(super) y_minus_x: Packed,
+    pub(super) two_d_t: Packed,
+}
+
+pub(super) static IDENTITY: Addend =
+    Addend { y_plus_x: packed(ONE), y_minus_x: packed(ONE), two_d_t: packed(ZERO) };
+
+/// An addend, and whether it is to be subtracted.
+pub(super) type Term<'a> = (&'a Addend, bool);
+
+/// The `y + x` and the `y - x` of each. Negating a point swaps the two.
+#[inline]
+pub(super) fn sums_and_differences<'a, const N: usize>(
+    terms: &[Term<'a>; N],
+) -> [[&'a Packed; N]; 2] {
+    let sums = terms.map(|(it, less)| if less { &it.y_minus_x } else { &it.y_plus_x });
+    [sums, terms.map(|(it, less)| if less { &it.y_plus_x } else { &it.y_minus_x })]
+}
 
 /// Digits have `width` bits. A table has a row for every `stride`th, and doublings make up the rest.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,7 +64,7 @@ pub(super) struct Table {
 }
 
 impl Table {
-    /// Each lane makes one row in four.
+    /// Each of four lanes makes one row in four. A processor with wider lanes has these too.
     #[target_feature(enable = "avx2")]
     pub(super) fn of(encoding: &[u8; 32], shape: Shape) -> Self {
         let (count, length) = (shape.digits().div_ceil(shape.stride), shape.row_length());
