@@ -131,24 +131,6 @@ fn every_way_comes_to_the_point_that_dalek_does_while_a_key_earns_its_tables() {
     }
 }
 
-/// The signatures of a room of 2,400 servers, 64 at a time and in the order of a resync.
-#[test]
-#[ignore = "it only prints times, and needs an optimized build"]
-fn what_each_way_costs() {
-    let (mut random, mut equations) = (StdRng::seed_from_u64(6), Vec::new());
-    for rank in 1..=2400 {
-        let key = Signer::new(rank, 0).key();
-        let equation =
-            |_| Equation { key, r: [0; 32], s: scalar(&mut random), k: scalar(&mut random) };
-        equations.extend((0..48_000 / rank).map(equation));
-    }
-    for (way, solve) in every_way() {
-        let start = std::time::Instant::now();
-        assert_eq!(equations.chunks(64).flat_map(solve).count(), equations.len());
-        println!("{way:12} {:.1?} a signature", start.elapsed() / equations.len() as u32);
-    }
-}
-
 #[test]
 fn components_of_small_order_pass_only_where_they_cancel() {
     let mut random = StdRng::seed_from_u64(2);
