@@ -62,6 +62,7 @@ is the machine's load average.
 
 - [A join runs its three waits side by side](the-joins-round-trips.md)
 - [The state comes in signed chunks](the-resync.md)
+- [A plain join is checked without being parsed, and the resident packs ahead](what-the-state-costs.md)
 - [The states of a join's parents come before all that needs them](the-joins-parents-first.md)
 - [A newcomer that is short of CPU must not fall further behind](a-newcomer-short-of-cpu.md)
 

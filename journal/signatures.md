@@ -68,6 +68,26 @@ and two cost the same either way (36 µs each). Processors without AVX-512 IFMA 
 Alone, this took a resync's signatures from 13.7 s to about 5. An eighth of that is SHA-512, which could run in the lanes too.
 `crafted_signatures_get_the_verdicts_of_libsodium` holds both ways to the libsodium that Synapse uses, on 224,496 crafted cases.
 
+## Tables in lanes
+
+Most volunteers' processors have AVX2 and no IFMA. Its multiplier takes 32 bits, so a number has ten limbs, and doubling in four lanes would gain next to nothing on dalek.
+But with a table for each point, a check is 61 to 93 additions of seven multiplications, where doubling takes some 3,400 multiplications. That serves the eight lanes as well.
+
+The tables are affine, and made in four lanes. A key earns one of 16 KiB at its 4th use, which still needs 12 doublings, and larger ones at its 128th and 2,048th.
+Only three or more signatures in a row count as uses, so live events push no table out. A key without a table goes as before. All sums of one call share an inversion.
+
+400,000 equations, Zipf over 2,400 keys, in the order of a resync and with the making of tables, but without SHA-512. It was a test build, on one busy processor that has both:
+
+| µs a signature | first run | second run |
+|---|---|---|
+| dalek's points and tables, as without lanes | 23.9 | 27.0 |
+| AVX2, with tables | 9.7 | 12.6 |
+| IFMA, by doubling | 12.4 | |
+| IFMA, with tables | | 5.0 |
+
+The two kinds of lanes share the tables, the order of additions and the powers. Each has its own field and its own formulas for a point, since they carry at different places.
+The tests hold each kind that the processor has to dalek and to libsodium, with the crafted cases once in random order and once key by key.
+
 ## Whether it still stands
 
 Yes. An independent comparison with libsodium has since agreed in 82,858 cases.
