@@ -56,6 +56,7 @@ impl OwnMembership {
     }
 
     /// [`Unverified::verify_usual`] for these. `key` is given a server, the ID of its key and the event's time.
+    #[expect(clippy::result_large_err, reason = "it is no larger than what succeeds")]
     pub fn verify_each(
         events: Vec<Self>,
         mut key: impl FnMut(&ServerName, &str, MilliSecondsSinceUnixEpoch) -> Option<VerifyKey>,

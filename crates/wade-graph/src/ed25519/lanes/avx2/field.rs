@@ -1,6 +1,6 @@
 //! Four numbers modulo `p = 2^255 - 19`, one in each lane of ten vectors. Limbs have 26 and 25 bits by turns.
 
-use std::arch::x86_64::*;
+use std::{arch::x86_64::*, array};
 
 use crate::ed25519::lanes::numbers::{self, Limbs, Packed, packed};
 
@@ -45,15 +45,15 @@ impl Field {
     #[inline]
     #[target_feature(enable = "avx2")]
     pub(super) fn pack(&self) -> [Packed; 4] {
-        let mut numbers = [[0; 5]; 4];
-        for i in 0..5 {
-            let pair = _mm256_or_si256(self.0[2 * i], _mm256_slli_epi64::<32>(self.0[2 * i + 1]));
-            numbers[0][i] = _mm256_extract_epi64::<0>(pair) as u64;
-            numbers[1][i] = _mm256_extract_epi64::<1>(pair) as u64;
-            numbers[2][i] = _mm256_extract_epi64::<2>(pair) as u64;
-            numbers[3][i] = _mm256_extract_epi64::<3>(pair) as u64;
-        }
-        numbers
+        let pairs: [_; 5] = array::from_fn(|i| {
+            _mm256_or_si256(self.0[2 * i], _mm256_slli_epi64::<32>(self.0[2 * i + 1]))
+        });
+        [
+            pairs.map(|it| _mm256_extract_epi64::<0>(it) as u64),
+            pairs.map(|it| _mm256_extract_epi64::<1>(it) as u64),
+            pairs.map(|it| _mm256_extract_epi64::<2>(it) as u64),
+            pairs.map(|it| _mm256_extract_epi64::<3>(it) as u64),
+        ]
     }
 
     #[inline]
@@ -91,7 +91,7 @@ impl Field {
             each_limb!(I => {
                 const J: usize = (10 + K - I) % 10;
                 let left = if I % 2 == 1 && J % 2 == 1 { x2[I] } else { x[I] };
-                let right = if I > K { y19[J] } else { y[J] };
+                let right = if I + J == K { y[J] } else { y19[J] };
                 sum = _mm256_add_epi64(sum, _mm256_mul_epu32(left, right));
             });
             sum
