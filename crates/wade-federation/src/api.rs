@@ -17,6 +17,7 @@ mod feed;
 mod former_resident;
 mod gossip;
 mod heads;
+mod history_end;
 mod invite;
 mod key_hints;
 mod keys;

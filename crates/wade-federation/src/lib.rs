@@ -50,7 +50,7 @@ use self::api::{
 };
 pub use self::{
     features::Features,
-    membership::{Backfill, Existence, Leaving, Remote},
+    membership::{Backfill, Existence, Leaving, Remote, has_a_short_history},
     reports::Reports,
     restricted::{AUTHORISER, unsettled_rooms_that_admit, vouch_for},
 };

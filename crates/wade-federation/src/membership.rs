@@ -44,9 +44,13 @@ use wade_resync::{
 use wade_rooms::{MembershipRecord, Room, RoomLocks, Rooms};
 use wade_store::{Store, joins::BegunJoin};
 
-pub use self::{backfill::Backfill, excerpts::Existence, leave::Leaving};
 use self::{
     backfill::Recent, left_out_branches::SeenDepths, stuck_gaps::StuckGaps, told_states::ToldStates,
+};
+pub use self::{
+    backfill::{Backfill, has_a_short_history},
+    excerpts::Existence,
+    leave::Leaving,
 };
 
 pub(crate) use self::join::is_contested;

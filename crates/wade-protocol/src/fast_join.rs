@@ -6,6 +6,7 @@
 use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName, RoomVersionId};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use wade_rooms::HistoryEnd;
 
 pub const PREFERENCE: &str = "org.riverbendcommons.express";
 
@@ -21,11 +22,14 @@ pub struct Offer {
     pub key_hints: Option<KeyHints>,
 }
 
-/// Whose keys the joiner is about to need. It says whom to ask, and vouches for nothing.
+/// Whose keys the joiner is about to need, and for what. It says whom to ask, and vouches for nothing.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct KeyHints {
     /// For the answer to `send_join`: a server, the IDs of its keys, and when it last used them.
     pub signers: Vec<(OwnedServerName, Vec<String>, Timestamp)>,
     /// For the [feed](super::feed): the servers of the latest events.
     pub speakers: Vec<OwnedServerName>,
+    /// The first of the `speakers` have sent these events.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history_end: Option<HistoryEnd>,
 }

@@ -11,6 +11,7 @@ use ruma::{
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use wade_rooms::HistoryEnd;
 
 /// As many events as a client shows at first.
 pub const SCREEN: usize = 20;
@@ -32,11 +33,22 @@ pub struct Request {
     pub join: OwnedEventId,
     /// The `next` of the page before, or 0.
     pub from: usize,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub part: Option<Part>,
+}
+
+/// After an offer that has said where history ends, history and news are asked for side by side.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Part {
+    /// One page, with just those events and the member events that they cite.
+    History(HistoryEnd),
+    News(HistoryEnd),
 }
 
 impl Request {
     pub fn new(room_id: OwnedRoomId, join: OwnedEventId, from: usize) -> Self {
-        Self { room_id, join, from }
+        Self { room_id, join, from, part: None }
     }
 }
 
@@ -56,6 +68,9 @@ pub struct Page {
     pub history: Vec<OwnedEventId>,
     /// Those of `history` that the resident rejects.
     pub rejected: Vec<OwnedEventId>,
+    /// Those of `news` that came after the offer, and are no deeper than the rest of history.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shallow_news: Vec<OwnedEventId>,
     pub next: usize,
     /// Few servers have built on the join, so an empty page need not mean that the rest know of it.
     #[serde(default)]

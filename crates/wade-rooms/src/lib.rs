@@ -37,6 +37,7 @@ mod expiry;
 mod fair_list;
 mod full_state;
 mod guesses;
+mod history_end;
 mod horizon;
 mod import;
 mod in_flight;
@@ -94,6 +95,7 @@ pub use self::{
     error::{Error, PolicyRefusal, Result},
     expiry::Sweep,
     guesses::Guesses,
+    history_end::HistoryEnd,
     horizon::Horizon,
     import::{Import, Imported},
     interim::Interim,

@@ -12,7 +12,7 @@ use ruma::api::{
 };
 use serde::Serialize;
 use tokio::time::{self, Instant};
-use wade_federation::{Backfill, Remote};
+use wade_federation::{Backfill, Remote, has_a_short_history};
 use wade_graph::{Membership, Pdu};
 use wade_http::{Incoming, Json, JsonStream, Result};
 use wade_index::Indexer;
@@ -374,6 +374,20 @@ impl Pager {
         }
     }
 
+    /// Where a page ends that a newcomer need not wait for. In a long history it would wait for what lies
+    /// beyond, just when the whole room calls for its key.
+    async fn first_screen(&self) -> Result<Option<HistoryIndex>> {
+        let status = self.room.status();
+        if !status.state.is_partial()
+            || status.log_end.participation() > 1
+            || has_a_short_history(&self.room)
+        {
+            return Ok(None);
+        }
+        let oldest = self.room.read(View::first_screen).await?;
+        Ok(oldest.filter(|&row| row < LogIndex::start_of(1)).map(HistoryIndex::of))
+    }
+
     /// Goes back a participation at a time, since the history before each may have to be fetched.
     async fn page_back(
         self: &Arc<Self>,
@@ -397,7 +411,9 @@ impl Pager {
             if rest == range {
                 *order = self.order().await?;
             }
-            let floor = gap.unwrap_or(edge_of(participation)).clamp(rest.start, rest.end);
+            let screen = self.first_screen().await?.filter(|&it| gap.is_some() && it < rest.end);
+            let floor = gap.max(screen).unwrap_or(edge_of(participation));
+            let floor = floor.clamp(rest.start, rest.end);
             let page =
                 self.page(floor..rest.end, *order, limit_of(&self.request) - entries.len()).await?;
             entries.extend(page.entries);
@@ -406,6 +422,9 @@ impl Pager {
             let page = entries.clone();
             let unplaced =
                 self.room.read(move |view| view.first_unplaced(&page, first_row)).await?;
+            if screen.is_some() && unplaced.is_none() && !entries.is_empty() {
+                break;
+            }
             let needs_more = gap.is_some() && !is_full && !rest.is_empty();
             let Some(to_fill) = needs_more.then_some(participation).or(unplaced.map(|it| it.1))
             else {

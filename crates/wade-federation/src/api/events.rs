@@ -266,12 +266,21 @@ fn is_any_only_spooled(view: &View, events: &[OwnedEventId]) -> Result<bool> {
 pub(super) fn walk_back(
     view: &View,
     from: &[OwnedEventId],
-    mut seen: HashSet<OwnedEventId>,
+    seen: HashSet<OwnedEventId>,
     limit: UInt,
 ) -> Result<Vec<Arc<Event>>> {
     let limit = usize::try_from(limit).unwrap_or(MAX_EVENTS).min(MAX_EVENTS);
+    Ok(walk_back_while(view, from, seen, |events| events.len() < limit)?)
+}
+
+pub(super) fn walk_back_while(
+    view: &View,
+    from: &[OwnedEventId],
+    mut seen: HashSet<OwnedEventId>,
+    are_too_few: impl Fn(&[Arc<Event>]) -> bool,
+) -> wade_rooms::Result<Vec<Arc<Event>>> {
     let (mut frontier, mut events) = (BTreeMap::new(), Vec::<Arc<Event>>::new());
-    while events.len() < limit {
+    while are_too_few(&events) {
         let reached = events.last().map_or(from, |event| event.prev_events());
         for id in reached.iter().filter(|&id| seen.insert(id.clone())) {
             let Some(event) = view.find(id)? else { continue };

@@ -8,8 +8,8 @@ use std::{collections::HashSet, io::Write, sync::Arc};
 use ruma::{EventId, OwnedEventId, ServerName, api::Direction, events::StateEventType};
 use wade_graph::{Event, EventIndex, Graph, HistoryVisibility};
 use wade_http::{JsonStream, MatrixError};
-use wade_protocol::feed::{Page, Request, SCREEN, WELL_KNOWN};
-use wade_rooms::{Display, JoinBoundary, LogIndex, Rooms, View};
+use wade_protocol::feed::{Page, Part, Request, SCREEN, WELL_KNOWN};
+use wade_rooms::{Display, HistoryEnd, JoinBoundary, LogIndex, Rooms, View};
 
 use super::{
     Streams,
@@ -34,7 +34,7 @@ const MAX_PAGE_BYTES: usize = 1 << 20;
 pub(crate) async fn feed(
     (rooms, streams): (Rooms, Streams),
     Peer(origin): Peer,
-    Request { room_id, join, from, .. }: Request,
+    Request { room_id, join, from, part, .. }: Request,
 ) -> wade_http::Result<JsonStream> {
     // The first request sets out together with `send_join`.
     if from == 0 {
@@ -43,20 +43,40 @@ pub(crate) async fn feed(
     // The turn comes first, so that pages do not pile up in memory while they wait for one.
     read_as_member(&rooms, &room_id, &origin, |_, _| Ok(())).await?;
     let turn = streams.turn(&room_id, &origin, Length::Modest).await;
-    let read = move |view: &View, server: &_| page(view, server, &join, from);
+    let read = move |view: &View, server: &_| page(view, server, &join, from, part);
     let page = read_as_member(&rooms, &room_id, &origin, read).await?;
     let write = move |out: &mut dyn Write| Ok(serde_json::to_writer(out, &page)?);
     Ok(turn.answer(write))
 }
 
-fn page(view: &View, server: &ServerName, join: &EventId, from: usize) -> Result<Page> {
+fn page(
+    view: &View,
+    server: &ServerName,
+    join: &EventId,
+    from: usize,
+    part: Option<Part>,
+) -> Result<Page> {
     let join = held(view, join)?;
     let place = view.meta(join.index)?.log_index.filter(|_| join.sender().server_name() == server);
     let place = place.ok_or_else(|| MatrixError::not_found("That is no join of yours"))?;
-    let mut walk = Walk::new(view, server, &join);
+    let (is_only_history, end) = match part {
+        Some(Part::History(end)) => (true, Some(end)),
+        Some(Part::News(end)) => (false, Some(end)),
+        None => (false, None),
+    };
+    let implausible = || MatrixError::invalid_param("No history ends like that");
+    let end = end.map(|end| end.if_plausible(join.depth()).ok_or_else(implausible)).transpose()?;
+    let mut walk = Walk::new(view, server, &join, end.clone());
 
-    walk.is_for_this_page = from == 0;
-    let screen = walk_back(view, join.prev_events(), HashSet::new(), (SCREEN as u32).into())?;
+    walk.is_for_this_page = is_only_history || from == 0 && end.is_none();
+    let screen = match &end {
+        Some(end) => end
+            .events
+            .iter()
+            .filter_map(|id| view.find(id).transpose())
+            .collect::<Result<_, _>>()?,
+        None => walk_back(view, join.prev_events(), HashSet::new(), (SCREEN as u32).into())?,
+    };
     for event in screen.clone() {
         if walk.is_for_this_page && !has_unseen_setting(view, &event, &join, &screen)? {
             let is_rejected = view.meta(event.index)?.is_rejected();
@@ -65,9 +85,18 @@ fn page(view: &View, server: &ServerName, join: &EventId, from: usize) -> Result
         }
         walk.support(vec![(event, Role::Held)])?;
     }
+    if is_only_history {
+        return Ok(walk.page);
+    }
+    walk.is_for_this_page = from == 0;
     walk.support_for(&join)?;
 
     let rows = start(view, &join, place)?..view.status().log_end;
+    let mut last_offered = None;
+    for event in &screen {
+        last_offered = last_offered.max(view.meta(event.index)?.log_index);
+    }
+    let mut room_for_shallow = 0..HistoryEnd::MOST_NEWS;
     let most = if from == 0 { FIRST_NEWS } else { NEWS };
     let mut after_join = HashSet::from([join.id().to_owned()]);
     let mut builders = HashSet::new();
@@ -84,8 +113,18 @@ fn page(view: &View, server: &ServerName, join: &EventId, from: usize) -> Result
         if event.index == join.index || event.prev_events().iter().any(|p| after_join.contains(p)) {
             after_join.insert(event.id().to_owned());
             builders.insert(event.sender().server_name().to_owned());
-        } else if !walk.is_boundary_event(&event) && !view.meta(event.index)?.is_rejected() {
-            walk.news(event)?;
+        } else if !view.meta(event.index)?.is_rejected() {
+            // What we have not shown as news ourselves may be an ancestor that has come late.
+            let is_shallow_news = end.as_ref().is_some_and(|end| event.depth() <= end.rest_depth)
+                && Some(entry.log_index) > last_offered
+                && view.live_entry(event.index)?.is_some()
+                && room_for_shallow.next().is_some();
+            if is_shallow_news && walk.is_for_this_page {
+                walk.page.shallow_news.push(event.id().to_owned());
+            }
+            if is_shallow_news || !walk.is_boundary_event(&event) {
+                walk.news(event)?;
+            }
         }
     }
     Ok(Page { is_little_known: builders.len() < WELL_KNOWN, ..walk.page })
@@ -130,6 +169,7 @@ struct Walk<'a> {
     view: &'a View,
     server: &'a ServerName,
     join: &'a Event,
+    boundary: JoinBoundary,
     /// What this page or an earlier one carries.
     carried: HashSet<EventIndex>,
     /// The parents that have been seen to.
@@ -140,13 +180,29 @@ struct Walk<'a> {
 }
 
 impl<'a> Walk<'a> {
-    fn new(view: &'a View, server: &'a ServerName, join: &'a Event) -> Self {
+    fn new(
+        view: &'a View,
+        server: &'a ServerName,
+        join: &'a Event,
+        end: Option<HistoryEnd>,
+    ) -> Self {
+        let boundary = end.map_or(JoinBoundary::at(join), |end| JoinBoundary::at_offer(join, end));
         let (carried, parents, page) = Default::default();
-        Self { view, server, join, carried, parents, is_for_this_page: false, page, bytes: 0 }
+        Self {
+            view,
+            server,
+            join,
+            boundary,
+            carried,
+            parents,
+            is_for_this_page: false,
+            page,
+            bytes: 0,
+        }
     }
 
     fn is_boundary_event(&self, event: &Event) -> bool {
-        JoinBoundary::at(self.join).is_after(event)
+        self.boundary.is_after(event)
             || self.join.prev_events().iter().any(|parent| parent == event.id())
     }
 

@@ -9,11 +9,11 @@ use std::{
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
 use ruma::{
-    OwnedRoomId, OwnedServerName,
+    MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedServerName,
     api::{Direction, federation::authentication::ServerSignatures},
     events::StateEventType,
 };
-use serde_json::Value;
+use serde_json::{Value, value::RawValue};
 use tokio::{sync::OnceCell, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 use wade_graph::{Event, Graph, ServerAcl, Unverified};
@@ -27,9 +27,9 @@ use wade_protocol::{
 use wade_rooms::{Display, LogIndex, Result, Room, View};
 use wade_tasks::spawn;
 
-use super::{Api, peer::Peer};
+use super::{Api, history_end::history_end, peer::Peer};
 
-/// A clump of joiners shares one key hints, and no stranger can make us work them out any faster.
+/// A clump of joiners shares one list of signers, and no stranger can make us work it out any faster.
 const FRESH_FOR: Duration = Duration::from_secs(1);
 const MAX_ROOMS: usize = 64;
 
@@ -88,7 +88,8 @@ pub(super) fn is_open_to_all(view: &View) -> Result<bool> {
         && ServerAcl::in_state(view, state)?.allows_strangers())
 }
 
-type Shared = Arc<OnceCell<KeyHints>>;
+type Signers = Vec<(OwnedServerName, Vec<String>, MilliSecondsSinceUnixEpoch)>;
+type Shared = Arc<OnceCell<Signers>>;
 
 /// Clones share what they have worked out.
 #[derive(Clone)]
@@ -99,7 +100,8 @@ impl KeyHintCache {
         Self(Mutex::new(Cache::new(MAX_ROOMS)).into())
     }
 
-    pub(super) async fn of(&self, room: &Room) -> Result<KeyHints> {
+    /// For a join on `template`.
+    pub(super) async fn of(&self, room: &Room, template: &RawValue) -> Result<KeyHints> {
         let shared = {
             let mut rooms = self.0.lock();
             let fresh = rooms.get(room.id()).filter(|(made, _)| made.elapsed() < FRESH_FOR);
@@ -107,11 +109,18 @@ impl KeyHintCache {
             rooms.insert(room.id().to_owned(), entry.clone());
             entry.1
         };
-        shared.get_or_try_init(|| room.read(survey)).await.cloned()
+        let template = serde_json::from_str(template.get()).expect("we have built it");
+        let latest = room.read(move |view| -> Result<_> {
+            let (end, screen) = history_end(view, &template)?.unzip();
+            Ok((end, speakers(view, screen.unwrap_or_default())?))
+        });
+        let (signers, (history_end, speakers)) =
+            tokio::try_join!(shared.get_or_try_init(|| room.read(signers)), latest)?;
+        Ok(KeyHints { signers: signers.clone(), speakers, history_end })
     }
 }
 
-fn survey(view: &View) -> Result<KeyHints> {
+fn signers(view: &View) -> Result<Signers> {
     let status = view.status();
     let state = view.sent_with_a_join(status.state.known())?;
     // There may be thousands. A server's first and last show its keys, unless it has had many.
@@ -132,11 +141,15 @@ fn survey(view: &View) -> Result<KeyHints> {
         }
     }
     let signers = latest.into_iter().map(|((server, ids), at)| (server, ids, at));
+    Ok(signers.take(MAX_LISTED).collect())
+}
 
-    let rows = LogIndex::start_of(status.log_end.participation())..status.log_end;
+/// The senders of the first `screen`, and then those of the latest events.
+fn speakers(view: &View, screen: Vec<Arc<Event>>) -> Result<Vec<OwnedServerName>> {
+    let end = view.status().log_end;
+    let rows = LogIndex::start_of(end.participation())..end;
     let recent = view.log(rows, Direction::Backward, Display::Live, RECENT_EVENTS)?;
-    let mut speakers = Vec::from_iter(recent.iter().map(|e| e.event.sender().server_name().into()));
-    speakers.sort();
-    speakers.dedup();
-    Ok(KeyHints { signers: signers.take(MAX_LISTED).collect(), speakers })
+    let events = screen.iter().chain(recent.iter().map(|entry| &entry.event));
+    let (servers, mut listed) = (events.map(|it| it.sender().server_name()), BTreeSet::new());
+    Ok(servers.filter(|&server| listed.insert(server)).map(ToOwned::to_owned).collect())
 }

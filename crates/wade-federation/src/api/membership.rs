@@ -66,7 +66,8 @@ pub(crate) async fn make_join(
     match resident.join_template(&applicant.claims_to_be, &request).await {
         Ok(offer) => {
             let key_hints =
-                OptionFuture::from(room.as_ref().map(|room| key_hint_cache.of(room))).await;
+                OptionFuture::from(room.as_ref().map(|room| key_hint_cache.of(room, &offer.event)))
+                    .await;
             Ok(Json(fast_join::Offer {
                 key_hints: key_hints.transpose().map_err(Denial::from)?,
                 ..offer

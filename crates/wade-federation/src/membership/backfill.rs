@@ -116,7 +116,8 @@ pub(super) fn is_denial(failure: &Failure) -> bool {
     matches!(failure.denial().map(u16::from), Some(400 | 403..=405))
 }
 
-pub(super) fn has_a_short_history(room: &Room) -> bool {
+/// Whether a few pages reach the room's creation.
+pub fn has_a_short_history(room: &Room) -> bool {
     room.status().join_boundary.depth <= SHORT_HISTORY
 }
 

@@ -325,7 +325,8 @@ impl Remote {
         let room = prepare().await.map_err(|error| blame(error.into()))?;
         tracing::debug!(%resident, events = answer.index.count(), "the answer is here");
         let join = self.authorized(version, join, &answer, &resident).await?;
-        let (keys, feed) = prefetch.map(|Prefetch { keys, feed }| (keys, feed)).unzip();
+        let history_end = prefetch.as_ref().and_then(|it| it.history_end.clone());
+        let (keys, feed) = prefetch.map(|Prefetch { keys, feed, .. }| (keys, feed)).unzip();
         let enter = async {
             let mut way = way_in(&room, &resident, &answer, keys).await;
             if !room.status().acl.allows(&resident)
@@ -354,7 +355,8 @@ impl Remote {
                 return Ok(None);
             }
             let participation = room.status().log_end.participation();
-            room.join(JoinAnswer { join, resident, via, state, members, asked }).await?;
+            room.join(JoinAnswer { join, resident, via, state, members, history_end, asked })
+                .await?;
             Ok(Some(room.status().log_end.participation() > participation))
         };
         let is_first = enter.await.map_err(blame)?.ok_or_else(|| refusal(HAS_LEFT))?;

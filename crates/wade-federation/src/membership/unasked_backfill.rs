@@ -42,9 +42,12 @@ fn is_new_and_quiet(view: &View) -> wade_rooms::Result<bool> {
 
 impl Remote {
     /// Has a first scroll include the branches that only the resident's heads lead to. As soon as anybody
-    /// else speaks, we hear of those anyway.
+    /// else speaks, we hear of those anyway, and an offer that says where history ends has named them.
     pub async fn learn_of_old_heads(&self, room: &Room) {
-        let Status { us, via, log_end, .. } = room.status();
+        let Status { us, via, log_end, join_boundary, .. } = room.status();
+        if join_boundary.has_an_end() {
+            return;
+        }
         let stay = (room.id().to_owned(), log_end.participation());
         let Some(resident) = via.first().filter(|_| !self.asked_for_heads.includes(&stay)) else {
             return;

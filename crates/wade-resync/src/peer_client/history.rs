@@ -133,8 +133,8 @@ impl PeerClient {
         timeout: Duration,
     ) -> Result<History> {
         let view = self.room.view();
-        let boundary = view.has_excerpts().then_some(view.status().join_boundary);
-        let is_old = move |event: &Pdu| boundary.is_some_and(|it| it.is_after(event));
+        let boundary = view.has_excerpts().then(|| view.status().join_boundary.clone());
+        let is_old = move |event: &Pdu| boundary.as_ref().is_some_and(|it| it.is_after(event));
         let page = self.ask_for_history(from.clone(), limit, timeout).await?;
         self.store_page(from, page, is_old).await
     }

@@ -2,6 +2,9 @@
 //!
 //! Each participation, from our join until we join again, has a stretch of its own.
 
+use std::sync::Arc;
+
+use ruma::MilliSecondsSinceUnixEpoch;
 use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventIndex, Pdu, RoomState};
 use wade_store::{
@@ -13,10 +16,11 @@ use super::{
     Engine,
     saved::{Part, Saved},
 };
-use crate::{JoinBoundary, Result, cache::ReadCache};
+use crate::{JoinBoundary, Result, cache::ReadCache, history_end::ResidentsWord};
 
 pub(crate) struct Log {
     extent: Saved<Extent>,
+    residents_word: Saved<Option<Arc<ResidentsWord>>>,
     /// The last mark that was committed, and where.
     marked: (StreamPosition, Mark),
     /// See [`crate::Status::revision`].
@@ -48,6 +52,7 @@ impl Log {
             revision: extent.withdrawals,
             last_correction: extent.withdrawals,
             extent,
+            residents_word: Saved::load(cache, "end of history")?,
             marked,
         })
     }
@@ -73,7 +78,19 @@ impl Log {
     }
 
     pub(crate) fn join_boundary(&self) -> JoinBoundary {
-        self.extent.join_boundary
+        self.extent.join_boundary.clone().with_word(self.residents_word.clone())
+    }
+
+    pub(crate) fn set_residents_word(&mut self, word: Option<ResidentsWord>) {
+        if word.is_some() || self.residents_word.is_some() {
+            *self.residents_word = word.map(Arc::new);
+        }
+    }
+
+    /// See [`JoinBoundary::pass`]. What was news beside our join is then old too.
+    pub(crate) fn pass_join_boundary(&mut self, event: &Pdu, latest: MilliSecondsSinceUnixEpoch) {
+        self.extent.join_boundary.pass(event, latest);
+        self.set_residents_word(None);
     }
 
     pub(crate) fn join_boundary_mut(&mut self) -> &mut JoinBoundary {
@@ -85,6 +102,7 @@ impl Log {
         let start = LogIndex::start_of(self.participation() + 1);
         (self.extent.end, self.extent.floor) = (start, start);
         self.extent.join_boundary = JoinBoundary::at(first);
+        self.set_residents_word(None);
     }
 
     /// Changes the mark, for something that adds no row.
@@ -132,6 +150,7 @@ impl Log {
 impl Part for Log {
     fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
         self.extent.save(cache, batch);
+        self.residents_word.save(cache, batch);
     }
 }
 

@@ -7,7 +7,7 @@ use wade_graph::{Event, EventHash, EventIndex, RoomVersion, State, Verified};
 use wade_store::Batch;
 
 use super::Room;
-use crate::{Error, JoinTemplate, Members, Result, StateIds, Status, engine::Engine};
+use crate::{Error, HistoryEnd, JoinTemplate, Members, Result, StateIds, Status, engine::Engine};
 
 /// A resident's answer to `send_join`, whose events have been given to [`Room::store_outliers`].
 pub struct JoinAnswer {
@@ -18,6 +18,7 @@ pub struct JoinAnswer {
     /// The state before the join.
     pub state: Vec<EventHash>,
     pub members: Members,
+    pub history_end: Option<HistoryEnd>,
     /// When the user asked to join.
     pub asked: Instant,
 }
@@ -44,7 +45,7 @@ impl Room {
     /// received like any event, and may still be pending when this returns. Fails with
     /// [`Error::PartialState`] if the join has come by another way and does not count, and must be made again.
     pub async fn join(&self, answer: JoinAnswer) -> Result<()> {
-        let JoinAnswer { join, resident, via, state, members, asked } = answer;
+        let JoinAnswer { join, resident, via, state, members, history_end, asked } = answer;
         if self.status().has_doubtful_levels {
             let join = join.clone();
             self.writer.call(move |engine| engine.vouch_for_auth_events_of(&join)).await?;
@@ -56,9 +57,16 @@ impl Room {
         };
         let join = move |engine: &mut Engine| {
             engine.hurry_first_messages(asked);
-            engine.join(join, resident, via, state, members)
+            let is_first = engine.mark().log_end.participation() == 0;
+            engine.join(join, resident, via, state, members)?;
+            history_end.filter(|_| is_first).map_or(Ok(()), |end| engine.end_history_at(end))
         };
         self.writer.call(join).await
+    }
+
+    /// These events reached the resident after its offer. So they are news, whatever their depths and dates.
+    pub async fn note_news(&self, ids: Vec<OwnedEventId>) -> Result<()> {
+        self.writer.call(move |engine| engine.note_news(&ids)).await
     }
 
     /// Has a further user's `join`, which [`Self::join`] was given, count without waiting for its

@@ -179,7 +179,7 @@ fn events_and_the_boundary_leave_with_the_depth_that_they_state() {
         assert_eq!(stored.json().get(), model[id].event.json().get());
     }
     let boundary = server.engine.status().join_boundary;
-    let sent = serde_json::to_value(boundary).unwrap();
+    let sent = serde_json::to_value(&boundary).unwrap();
     assert_eq!(sent["depth"], GREATEST_DEPTH);
     assert_eq!(serde_json::from_value::<JoinBoundary>(sent).unwrap().depth, boundary.depth);
 }

@@ -13,8 +13,8 @@ use super::{LogEntry, SynapseScroll, View, visibility::MAX_PROFILE_CHANGES};
 use crate::{
     Gap, Result,
     engine::{
-        AfterGaps, OPEN_GAPS_FIELD, STALLED_GAPS_FIELD, Unsettled, may_be_secret_below,
-        unsettled_field,
+        AfterGaps, FIRST_SCREEN_FIELD, OPEN_GAPS_FIELD, STALLED_GAPS_FIELD, Unsettled,
+        may_be_secret_below, unsettled_field,
     },
 };
 
@@ -192,11 +192,18 @@ impl View {
 
     /// How far back a page may go from `start` while `gap` is open.
     pub fn floor_of(&self, gap: &Gap, start: HistoryIndex) -> Result<HistoryIndex> {
-        Ok(HistoryIndex::of(match self.unsettled(gap.oldest.participation())? {
+        let floor = match self.unsettled(gap.oldest.participation())? {
             Some(Unsettled::V1 { below, .. }) => below,
             Some(Unsettled::Lost { below, .. }) if start >= HistoryIndex::of(below) => below,
             _ => gap.oldest,
-        }))
+        };
+        let screen = self.first_screen()?.filter(|_| gap.oldest.participation() == 1);
+        Ok(HistoryIndex::of(screen.into_iter().fold(floor, Ord::min)))
+    }
+
+    /// The oldest of the rows with which [history ends](crate::HistoryEnd), or our join's until they come.
+    pub fn first_screen(&self) -> Result<Option<LogIndex>> {
+        Ok(self.store().room_field(self.number(), FIRST_SCREEN_FIELD)?.flatten())
     }
 
     pub fn reach_of_gap(&self, participation: u32) -> Result<Option<GapReach>> {
@@ -270,6 +277,7 @@ impl View {
         // Depth is only a claim, so it is no reason to wait for one that follows our join.
         let may_be_deeper_down = *row > LogIndex::start_of(gap.oldest.participation())
             && (entry.is_backfilled() || self.meta(event.index)?.below_join)
+            && !self.status.join_boundary.is_known_news(event)
             && Some(event.depth())
                 < self.depth_at(self.floor_of(gap, HistoryIndex::of(gap.oldest))?.anchor)?;
         let is_next = gap.frontier.iter().any(|id| id == event.id());

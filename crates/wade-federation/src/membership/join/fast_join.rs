@@ -12,6 +12,7 @@ use wade_protocol::{
     Extended, Extension,
     fast_join::{KeyHints, MAX_LISTED, Offer, PREFERENCE},
 };
+use wade_rooms::HistoryEnd;
 use wade_tasks::spawn;
 
 use super::feed::Feed;
@@ -37,6 +38,7 @@ pub(super) struct Prefetch {
     /// Ends when the keys for the answer are here, or their owners have had their time.
     pub(super) keys: JoinHandle<()>,
     pub(super) feed: Feed,
+    pub(super) history_end: Option<HistoryEnd>,
 }
 
 impl Remote {
@@ -84,7 +86,7 @@ impl Remote {
 
     /// Starts fetching the keys that the resident says we will need, and opens its feed.
     pub(super) fn look_ahead(&self, join: &mut Signed) -> Option<Prefetch> {
-        let KeyHints { signers, speakers } = join.key_hints.take()?;
+        let KeyHints { signers, speakers, history_end } = join.key_hints.take()?;
         let room = join.event.room_id();
         // If we are in the room already, everybody pushes to us.
         if self.rooms.get(room).is_some_and(|room| room.status().local_members > 0) {
@@ -109,9 +111,13 @@ impl Remote {
             let speakers = async { clients.keys.meet(speakers.iter().take(MAX_LISTED)) };
             tokio::join!(biased; clients.verifier.find_keys(&way, needs), speakers);
         });
+        let is_first =
+            self.rooms.get(room).is_none_or(|it| it.status().log_end.participation() == 0);
+        let history_end =
+            history_end.filter(|_| is_first).and_then(|end| end.if_plausible(join.event.depth()));
         let (pushers, fed) = (self.joins.count_pushers(room), self.fed.clone());
-        let feed =
-            Feed::open(self.peer_clients.clone(), self.rooms.clone(), join.clone(), pushers, fed);
-        Some(Prefetch { keys, feed })
+        let (clients, rooms) = (self.peer_clients.clone(), self.rooms.clone());
+        let feed = Feed::open(clients, rooms, join.clone(), history_end.clone(), pushers, fed);
+        Some(Prefetch { keys, feed, history_end })
     }
 }

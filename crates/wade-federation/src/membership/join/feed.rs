@@ -8,7 +8,7 @@
 use std::{collections::VecDeque, mem::take, pin::pin, sync::Arc, time::Duration};
 
 use futures_util::{Stream, StreamExt, future::join_all, stream};
-use ruma::{OwnedRoomId, OwnedServerName};
+use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName};
 use serde_json::value::RawValue;
 use tokio::{
     sync::{broadcast, mpsc, oneshot},
@@ -21,9 +21,9 @@ use wade_keys::{
     verify::{Outcome, Verifier, usable},
 };
 use wade_net::Limits;
-use wade_protocol::feed::{Page, Request};
+use wade_protocol::feed::{Page, Part, Request};
 use wade_resync::peer_client::PeerClients;
-use wade_rooms::{Arrival, Giver, History, Result, Room, Rooms};
+use wade_rooms::{Arrival, Giver, History, HistoryEnd, Result, Room, Rooms};
 use wade_tasks::{joined, spawn};
 
 use crate::membership::handshake::Signed;
@@ -52,6 +52,7 @@ struct Checked {
     news: Sorted,
     support: Sorted,
     history: History,
+    shallow_news: Vec<OwnedEventId>,
 }
 
 #[derive(Default)]
@@ -78,6 +79,7 @@ impl Feed {
         peer_clients: PeerClients,
         rooms: Rooms,
         join: Signed,
+        history_end: Option<HistoryEnd>,
         pushers: Arc<Pushers>,
         fed: broadcast::Sender<OwnedRoomId>,
     ) -> Self {
@@ -89,8 +91,11 @@ impl Feed {
                 joined(spawn(work))
             };
             let (silent, mut silences) = mpsc::channel(1);
-            let pages = pages(&peer_clients, &join, silent).map(check);
-            let mut pages = Box::pin(pages.buffered(PAGES_AHEAD));
+            let history = stream::iter(history_end.clone())
+                .filter_map(|end| page_of_history(&peer_clients, &join, end))
+                .then(&check);
+            let news = pages(&peer_clients, &join, history_end.map(Part::News), silent).map(&check);
+            let mut pages = Box::pin(stream::select(history, news.buffered(PAGES_AHEAD)));
             let (mut early, mut room) = (Vec::new(), room);
             let room = loop {
                 tokio::select! {
@@ -100,6 +105,7 @@ impl Feed {
                 }
             };
             let Ok(room) = room else { return };
+            early.sort_by_key(|page| page.history.events.is_empty());
             let destination = Destination {
                 peer_clients: peer_clients.clone(),
                 room: room.clone(),
@@ -132,17 +138,25 @@ impl Feed {
     }
 }
 
+async fn page_of_history(clients: &PeerClients, join: &Signed, end: HistoryEnd) -> Option<Page> {
+    let mut request = Request::new(join.event.room_id().to_owned(), join.event.id().to_owned(), 0);
+    request.part = Some(Part::History(end));
+    Some(usable(clients.transport.send_within(&join.server, request, LIMITS).await)?.page)
+}
+
 /// `silent` is told when a page is overdue, or does not come at all, while the join is little known.
 fn pages<'a>(
     peer_clients: &'a PeerClients,
     join: &'a Signed,
+    part: Option<Part>,
     silent: mpsc::Sender<()>,
 ) -> impl Stream<Item = Page> + 'a {
     let Signed { server, event, .. } = join;
     let end = Instant::now() + LONGEST;
-    let next = move |(mut from, mut silent): (usize, Option<mpsc::Sender<()>>)| async move {
+    let next = move |(mut from, part, mut silent): (_, Option<Part>, Option<mpsc::Sender<()>>)| async move {
         for empty in (1..=EMPTY_PAGES_IN_DOUBT).take_while(|_| Instant::now() < end) {
-            let request = Request::new(event.room_id().to_owned(), event.id().to_owned(), from);
+            let mut request = Request::new(event.room_id().to_owned(), event.id().to_owned(), from);
+            request.part.clone_from(&part);
             let mut answer = pin!(peer_clients.transport.send_within(server, request, LIMITS));
             let wait = if from == 0 { 2 * SILENCE } else { SILENCE };
             let prompt = time::timeout(wait, &mut answer).await;
@@ -156,7 +170,7 @@ fn pages<'a>(
             from = page.next;
             silent.take_if(|_| !page.is_little_known);
             if !page.news.is_empty() || !page.support.is_empty() {
-                return Some((page, (from, silent)));
+                return Some((page, (from, part, silent)));
             } else if empty >= EMPTY_PAGES && !page.is_little_known {
                 break;
             }
@@ -164,11 +178,16 @@ fn pages<'a>(
         }
         None
     };
-    stream::unfold((0, Some(silent)), next)
+    stream::unfold((0, part, Some(silent)), next)
 }
 
 async fn check(verifier: Verifier, way: WayIn, version: RoomVersion, page: Page) -> Checked {
     let way = way.waiting_at_most(KEYS_WITHIN);
+    tracing::debug!(
+        news = page.news.len(),
+        history = page.history.len(),
+        "a page of the feed is here"
+    );
     let sort = async |events: Vec<Box<RawValue>>| {
         let outcomes = verifier.parse_and_verify(&way, version, events).await;
         outcomes.into_iter().map(|(_, outcome)| outcome).collect()
@@ -180,7 +199,7 @@ async fn check(verifier: Verifier, way: WayIn, version: RoomVersion, page: Page)
         giver: Giver::Feed,
         ..History::default()
     };
-    Checked { news, support, history }
+    Checked { news, support, history, shallow_news: page.shallow_news }
 }
 
 /// Where checked pages go.
@@ -201,7 +220,16 @@ impl Destination {
             events += news.len() + support.len();
             tracing::debug!(news = news.len(), support = support.len(), "a page of the feed");
             bare.extend(bare_messages(&support));
-            page.support.verified = self.give(news, support).await?;
+            let shallow_news = take(&mut page.shallow_news);
+            let noted = async {
+                if shallow_news.is_empty() {
+                    Ok(())
+                } else {
+                    self.room.note_news(shallow_news).await
+                }
+            };
+            let (noted, unstored) = tokio::join!(biased; noted, self.give(news, support));
+            page.support.verified = noted.and(unstored)?;
             if finishing.len() == PAGES_AHEAD
                 && let Some(oldest) = finishing.pop_front()
             {
@@ -223,7 +251,10 @@ impl Destination {
 
     /// Waits longer for the keys that a page lacked, and then shows its history. Returns the
     /// [bare](bare_messages) ones among the late events.
-    async fn finish(self, Checked { news, support, history }: Checked) -> Result<Vec<EventHash>> {
+    async fn finish(
+        self,
+        Checked { news, support, history, .. }: Checked,
+    ) -> Result<Vec<EventHash>> {
         let mut bare = Vec::new();
         if !news.keyless.is_empty() || !support.keyless.is_empty() {
             let way = WayIn::new(Route::JoinFeed, &self.room, &self.resident);
@@ -237,7 +268,8 @@ impl Destination {
             self.give(news, late).await?;
         }
         if !history.events.is_empty() {
-            self.room.backfill(self.participation, history).await?;
+            let added = self.room.backfill(self.participation, history).await?.added;
+            tracing::debug!(added, "the feed has added history");
             self.fed.send(self.room.id().to_owned()).ok();
         }
         Ok(bare)
@@ -250,7 +282,9 @@ impl Destination {
         let source = self.peer_clients.source(&self.room, self.resident.clone());
         join_all(news.iter().map(|copy| source.recover_content_later(copy))).await;
         let unstored = self.room.store_outliers(support).await?;
-        self.room.receive(news, self.resident.clone(), Arrival::Pushed).await?;
+        if !news.is_empty() {
+            self.room.receive(news, self.resident.clone(), Arrival::Pushed).await?;
+        }
         Ok(unstored)
     }
 }

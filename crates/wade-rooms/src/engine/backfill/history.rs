@@ -19,6 +19,7 @@ use super::{
     ancestry::Ancestry,
     authorize::BackfillAuth,
     cut_off_rows::DepthOrder,
+    first_screen::FIRST_SCREEN_FIELD,
     overflow::{Branch, Overflow},
     page::Judgement,
     redaction::{Levels, LevelsInForce},
@@ -160,6 +161,8 @@ pub(crate) fn gap_field(participation: u32) -> String {
 pub(crate) struct Gaps {
     each: BTreeMap<u32, GapRecords>,
     pub(super) waiting: WaitingBranches,
+    /// See [`FIRST_SCREEN_FIELD`].
+    pub(super) first_screen: Saved<Option<LogIndex>>,
 }
 
 struct GapRecords {
@@ -172,7 +175,9 @@ struct GapRecords {
 
 impl Gaps {
     pub(crate) fn load(cache: &ReadCache, participation: u32) -> Result<Self> {
-        let mut gaps = Self { each: BTreeMap::new(), waiting: WaitingBranches::load(cache)? };
+        let (waiting, first_screen) =
+            (WaitingBranches::load(cache)?, Saved::load(cache, FIRST_SCREEN_FIELD)?);
+        let mut gaps = Self { each: BTreeMap::new(), waiting, first_screen };
         (1..=participation).try_for_each(|it| gaps.get(cache, it).map(drop))?;
         Ok(gaps)
     }
@@ -199,6 +204,7 @@ impl Gaps {
 impl Part for Gaps {
     fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
         self.waiting.save(cache, batch);
+        self.first_screen.save(cache, batch);
         for GapRecords { gap, levels, unsettled, depths, overflow } in self.each.values_mut() {
             overflow.save(cache, batch);
             unsettled.save(cache, batch);
@@ -393,7 +399,10 @@ impl Engine {
         } {
             let lacks_an_event = history.giver != Giver::Peer
                 && gap.frontier.iter().any(|id| !events.contains_key(id));
-            if lacks_an_event && history.awaits_peers {
+            let skips_first_screen = self.first_screen_lacks(&gap, |id| events.contains_key(id));
+            if lacks_an_event && history.awaits_peers
+                || skips_first_screen && history.giver == Giver::Feed
+            {
                 break;
             }
             let was_hidden = self.was_hidden_before(event.id(), participation)?;
@@ -458,6 +467,10 @@ impl Engine {
                     }
                     self.note_depth_before(gap.oldest, depths[&event.index])?;
                     self.prepend(&mut gap, &event, display, state)?;
+                    self.give_up_first_screen_for(&event);
+                    if !skips_first_screen {
+                        self.extend_first_screen(&event, gap.oldest);
+                    }
                     outcome.added += 1;
                     if is_shown && self.is_owed_unasked(&gap, &event) {
                         self.gap_notices.owe(gap.oldest);
@@ -562,6 +575,7 @@ impl Engine {
             && !is_dummy(event)
             && fetched <= MOST_UNASKED
             && !gap.ancestry.includes(event)
+            && *self.gaps.first_screen != Some(gap.oldest)
     }
 
     /// How far back the gap before `participation` has been filled. A deeper event cannot be added
@@ -577,7 +591,7 @@ impl Engine {
 
     /// Whether an earlier participation or an earlier backfill has shown it, and all before it. That
     /// is not so for a message that was only shown early, whose ancestors may never have come.
-    fn is_shown_as_history(&mut self, id: &EventId, participation: u32) -> Result<bool> {
+    pub(super) fn is_shown_as_history(&mut self, id: &EventId, participation: u32) -> Result<bool> {
         let Some((index, meta)) = self.buffer.find_meta(id)? else { return Ok(false) };
         let row = self.row_of(index)?.filter(|row| row.display != Display::Hidden);
         let is_earlier = |row: LogIndex| row < LogIndex::start_of(participation);

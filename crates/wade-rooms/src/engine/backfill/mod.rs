@@ -9,6 +9,7 @@ mod crossed_redactions;
 mod cut_off_rows;
 mod disproved;
 pub(super) mod excerpts;
+pub(super) mod first_screen;
 mod hidden_before;
 pub(super) mod history;
 pub(super) mod import_holes;

@@ -81,6 +81,10 @@ impl Engine {
         if self.horizon.closes_gap(participation) {
             return Ok(());
         }
+        let ids = &self.not_on_first_screen(ids)?;
+        if self.is_any_unshown(ids)? {
+            self.give_up_first_screen_for(event);
+        }
         let (oldest, width) = self.extent_of_gap(participation)?;
         if width < ROOM_IN_FRONTIER {
             let in_force = self.levels_in(self.current.state())?;

@@ -119,13 +119,14 @@ impl Engine {
                 && row.display != Display::Hidden
                 && row.log_index > LogIndex::start_of(oldest.participation())
                 && let event = self.buffer.event(index)?
-                && event.depth() < reached
                 && self.log.join_boundary().is_after(&event)
+                && let Some(anchor) =
+                    (event.depth() < reached).then_some(oldest).or(self.first_screen_above(&event))
             {
-                older.push((event, row.log_index));
+                older.push((event, row.log_index, anchor));
             }
         }
-        older.sort_by_key(|(event, _)| event.depth());
-        older.iter().try_for_each(|(event, row)| self.move_alone(event, *row, oldest))
+        older.sort_by_key(|(event, ..)| event.depth());
+        older.iter().try_for_each(|(event, row, anchor)| self.move_alone(event, *row, *anchor))
     }
 }

@@ -32,7 +32,7 @@ impl Engine {
         if checkpoint > self.log.start() {
             for head in heads.indexes() {
                 let head = self.buffer.event(head)?;
-                self.log.join_boundary_mut().pass(&head, received_before);
+                self.log.pass_join_boundary(&head, received_before);
             }
         }
         Ok(())

@@ -526,6 +526,7 @@ impl Engine {
         // A message that was waiting when we joined again may still be news.
         let may_be_history = event.state_key().is_some() || self.is_boundary_event(event);
         self.is_join_parent(event)
+            || self.log.join_boundary().ends_with(event.id()) && self.is_boundary_event(event)
             || may_be_history && self.join.partial.as_ref().is_some_and(|p| event.index < p.join)
     }
 }

@@ -1,0 +1,103 @@
+//! The newest rows of history, which pages may have at once because [history ends](crate::HistoryEnd) with them.
+//!
+//! In a busy room the rest of the gap is [unsettled](super::unsettled) for seconds, by the events beside our
+//! join. But each of those is either news, or too shallow to descend from these rows.
+
+use ruma::OwnedEventId;
+use wade_graph::{Event, EventHash, Graph};
+use wade_store::rooms::LogIndex;
+
+use super::history::Gap;
+use crate::{HistoryEnd, Result, engine::Engine, history_end::ResidentsWord};
+
+/// Has the oldest row of the first screen so far, or `None` if there is no such screen.
+pub(crate) const FIRST_SCREEN_FIELD: &str = "first screen";
+
+impl Engine {
+    /// Counts only if our first join is all that the log has. A later participation has earlier events
+    /// of its own, of which the resident's word says nothing.
+    pub(crate) fn end_history_at(&mut self, end: HistoryEnd) -> Result<()> {
+        if self.log.end() == LogIndex::start_of(1).next()
+            && self.extent_of_gap(1)?.0 == self.log.start()
+            && let Some(end) = end.if_plausible(self.log.join_boundary().depth)
+        {
+            let (heads, in_force) = (end.side_heads.clone(), self.levels_in(self.current.state())?);
+            self.log.set_residents_word(Some(ResidentsWord { end, news: [].into() }));
+            *self.gaps.first_screen = Some(self.log.start());
+            self.add_to_frontier(1, &heads, in_force)?;
+        }
+        Ok(())
+    }
+
+    /// See [`crate::Room::note_news`].
+    pub(crate) fn note_news(&mut self, ids: &[OwnedEventId]) -> Result<()> {
+        let boundary = self.log.join_boundary();
+        let Some(mut word) = boundary.word().cloned() else { return Ok(()) };
+        for id in ids.iter().take(HistoryEnd::MOST_NEWS.saturating_sub(word.news.len())) {
+            // What has been taken for history stays so.
+            let is_history = match self.buffer.find(id)? {
+                Some(index) if self.row_of(index)?.is_some() => {
+                    boundary.is_after(&*self.buffer.event(index)?)
+                }
+                _ => self.pending.get(id).is_some_and(|it| boundary.is_after(&it.event)),
+            };
+            word.news.extend(EventHash::of(id).filter(|_| !is_history));
+        }
+        self.log.set_residents_word(Some(word));
+        Ok(())
+    }
+
+    /// Whether the first screen has yet to get an event in the frontier of `gap` that is not `given`.
+    pub(super) fn first_screen_lacks(
+        &self,
+        gap: &Gap,
+        given: impl Fn(&OwnedEventId) -> bool,
+    ) -> bool {
+        let boundary = self.log.join_boundary();
+        *self.gaps.first_screen == Some(gap.oldest)
+            && gap.frontier.iter().any(|id| boundary.ends_with(id) && !given(id))
+    }
+
+    /// Backfill has put `event` in `row`, and has passed no event of the first screen for that.
+    pub(super) fn extend_first_screen(&mut self, event: &Event, row: LogIndex) {
+        let boundary = self.log.join_boundary();
+        if *self.gaps.first_screen == Some(row.next())
+            && boundary.word().is_some_and(|word| event.depth() >= word.end.rest_depth)
+        {
+            *self.gaps.first_screen = Some(row);
+        }
+    }
+
+    /// Backfill is to show `event` or its parents. If that is news whose way back is lost, or the resident
+    /// was wrong, it may descend from any row after all.
+    pub(super) fn give_up_first_screen_for(&mut self, event: &Event) {
+        let boundary = self.log.join_boundary();
+        if self.gaps.first_screen.is_some()
+            && !boundary.ends_with(event.id())
+            && boundary.word().is_none_or(|word| event.depth() > word.end.rest_depth)
+        {
+            *self.gaps.first_screen = None;
+        }
+    }
+
+    /// The row before which `event` belongs, if it is history from below the first screen.
+    pub(super) fn first_screen_above(&self, event: &Event) -> Option<LogIndex> {
+        let boundary = self.log.join_boundary();
+        let is_below = boundary.word().is_some_and(|word| event.depth() <= word.end.rest_depth);
+        self.gaps.first_screen.filter(|_| is_below)
+    }
+
+    /// Those of `ids` that the first screen does not show already.
+    pub(super) fn not_on_first_screen(
+        &mut self,
+        ids: &[OwnedEventId],
+    ) -> Result<Vec<OwnedEventId>> {
+        let (boundary, mut others) = (self.log.join_boundary(), Vec::new());
+        for id in ids {
+            if !(boundary.ends_with(id) && self.is_shown_as_history(id, 1)?) {
+                others.push(id.clone());
+            }
+        }
+        Ok(others)
+    }
+}
