@@ -42,7 +42,7 @@ A reader who wrote none of the code checked each reason. Three did not hold as f
 | A witness's list of servers | It is asked for once, just after the join. |
 | Redactions | One of state that nobody pushes or cites is missed under retention. The current state is not withheld during an unfetched absence. A whole copy of old state that comes unasked is taken. |
 | A keyless change of state after our join | Dropping it is a limit. That the state is then not flagged is not. |
-| A slow clock's message that misses a sync | Ruling 34 is not built. |
+| A slow clock's message that misses a sync | [Closed](the-first-screen.md#history-ends-at-the-offer) for a first join through a Wade resident, down to the first screen's depth and for as long as the feed lasts. A plain resident names no end of history, and after a rejoin none is used. |
 | A write that the disk drops unnoticed | The old page is whole and valid, but a tree of checksums would show it. That is a cost, and no impossibility. |
 | Not begun | A redacted restricted join in version 8. Invented users' receipts under partial state. Rows that early builds hid. |
 | Messages that never reached a dozen plain peers | [It did not recur](what-was-withheld-is-still-owed.md) in six runs. Three losses with the same signs are fixed. |

@@ -11,4 +11,4 @@
 **The test** is `a_message_that_crosses_our_join_reaches_a_sync_though_its_servers_clock_is_slow`.
 
 **What is left.** If only other servers cite it, or it lies further back on its branch, it looks the same as a message that was truly sent before our join.
-`a_message_from_a_slow_clock_reaches_a_sync_though_only_another_server_cites_it` is expected to fail.
+Only the resident can tell them apart, and a Wade resident [now does](../the-first-screen.md#history-ends-at-the-offer) (`a_message_from_a_slow_clock_reaches_a_sync_though_only_another_server_cites_it`).

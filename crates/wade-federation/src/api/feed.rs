@@ -22,8 +22,10 @@ use super::{
 
 /// About ten seconds of the busiest room. By then the join is no news.
 const MAX_ROWS: usize = 3000;
-/// The first page is short, because a new connection carries little in each round trip.
+/// The first page is short, because a new connection carries little in each round trip. But only its keys
+/// are fetched before the whole room calls on the newcomer, so it goes on to what was said after the join.
 const FIRST_NEWS: usize = 8;
+const FIRST_NEWS_OF_ANY_DATE: usize = 100;
 const NEWS: usize = 200;
 
 /// The newcomer fetches what these limits leave out, like any event that it lacks.
@@ -97,12 +99,14 @@ fn page(
         last_offered = last_offered.max(view.meta(event.index)?.log_index);
     }
     let mut room_for_shallow = 0..HistoryEnd::MOST_NEWS;
-    let most = if from == 0 { FIRST_NEWS } else { NEWS };
+    let most = if from == 0 { FIRST_NEWS_OF_ANY_DATE } else { NEWS };
+    let mut dated_after_join = 0;
     let mut after_join = HashSet::from([join.id().to_owned()]);
     let mut builders = HashSet::new();
     for entry in view.log(rows, Direction::Forward, Display::Hidden, MAX_ROWS)? {
         let event = entry.event;
-        if walk.page.news.len() == most || walk.bytes > MAX_PAGE_BYTES {
+        let is_first_page_full = from == 0 && dated_after_join == FIRST_NEWS;
+        if walk.page.news.len() == most || is_first_page_full || walk.bytes > MAX_PAGE_BYTES {
             break;
         }
         walk.is_for_this_page = walk.page.next >= from;
@@ -123,6 +127,8 @@ fn page(
                 walk.page.shallow_news.push(event.id().to_owned());
             }
             if is_shallow_news || !walk.is_boundary_event(&event) {
+                dated_after_join +=
+                    usize::from(event.origin_server_ts() >= join.origin_server_ts());
                 walk.news(event)?;
             }
         }

@@ -370,6 +370,10 @@ impl Remote {
         }
         if feed.is_none() && is_first {
             spawn(announcement::ensure(self.peer_clients.clone(), room.clone(), resident.clone()));
+            let (server, event) = (resident.clone(), join.clone());
+            let (join, fed) =
+                (Signed { server, version, event, key_hints: None }, self.fed.clone());
+            spawn(feed::from_a_witness(self.peer_clients.clone(), room.clone(), join, fed));
         }
         if let Some(feed) = feed {
             feed.pour_into(room.clone());

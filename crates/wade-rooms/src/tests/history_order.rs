@@ -644,7 +644,7 @@ fn read_within(
 
 /// Each event comes once and after its ancestors, and none of the others' messages is missing.
 #[track_caller]
-fn assert_in_real_order(model: &Model, shown: &[OwnedEventId]) {
+pub(super) fn assert_in_real_order(model: &Model, shown: &[OwnedEventId]) {
     let numbers = Vec::from_iter(shown.iter().map(|id| model.number(id)));
     let places = HashMap::<_, _>::from_iter(shown.iter().zip(0..));
     assert_eq!(places.len(), shown.len(), "an event comes twice in {numbers:?}");

@@ -157,30 +157,6 @@ fn a_message_that_crosses_our_join_reaches_a_sync_though_its_servers_clock_is_sl
     assert!(server.shown(Display::Live).ends_with(&[first, second]));
 }
 
-/// It looks the same as a message that was sent before our join, and that the join did not cite.
-#[test]
-#[should_panic(expected = "known issue: a slow clock keeps a message out of a sync")]
-fn a_message_from_a_slow_clock_reaches_a_sync_though_only_another_server_cites_it() {
-    use super::latecomers::{MALLORY, ada_joins, chatter, room};
-    let mut model = room();
-    let (fork, then) = (model.heads(), model.clock);
-    model.clock += 70_000;
-    chatter(&mut model);
-    let mut server = ada_joins(&mut model);
-    server.resync(&model);
-    let now = std::mem::replace(&mut model.clock, then);
-    let hello = model.add_after(message(MALLORY, "Hello"), &fork, &[]);
-    model.clock = now;
-    let answer = model.add(message(FOUNDER, "Welcome"));
-
-    server.push(&model, &answer);
-    server.resync(&model);
-
-    let live = server.shown(Display::Live);
-    assert!(live.contains(&answer));
-    assert!(live.contains(&hello), "known issue: a slow clock keeps a message out of a sync");
-}
-
 /// At the greatest depth, a clock that was ahead at our join makes honest events seem this old.
 #[test]
 fn an_event_that_seemed_older_than_our_join_counts_once_its_late_parent_shows_otherwise() {

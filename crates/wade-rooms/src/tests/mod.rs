@@ -37,6 +37,7 @@ mod greatest_depth;
 mod grounds;
 mod hearsay;
 mod hidden_while_out;
+mod history_end;
 mod history_order;
 mod history_states;
 mod hostile;

@@ -21,11 +21,15 @@ use wade_keys::{
     verify::{Outcome, Verifier, usable},
 };
 use wade_net::Limits;
-use wade_protocol::feed::{Page, Part, Request};
+use wade_protocol::{
+    Extension,
+    feed::{Page, Part, Request},
+};
 use wade_resync::peer_client::PeerClients;
 use wade_rooms::{Arrival, Giver, History, HistoryEnd, Result, Room, Rooms};
 use wade_tasks::{joined, spawn};
 
+use super::{server_list::witnesses_with, sweep::once_parents_are_wanted};
 use crate::membership::handshake::Signed;
 
 const LIMITS: Limits = Limits { timeout: Duration::from_secs(10), max_bytes: 8 << 20 };
@@ -94,7 +98,8 @@ impl Feed {
             let history = stream::iter(history_end.clone())
                 .filter_map(|end| page_of_history(&peer_clients, &join, end))
                 .then(&check);
-            let news = pages(&peer_clients, &join, history_end.map(Part::News), silent).map(&check);
+            let news =
+                pages(&peer_clients, &join, history_end.map(Part::News), Some(silent)).map(&check);
             let mut pages = Box::pin(stream::select(history, news.buffered(PAGES_AHEAD)));
             let (mut early, mut room) = (Vec::new(), room);
             let room = loop {
@@ -109,7 +114,7 @@ impl Feed {
             let destination = Destination {
                 peer_clients: peer_clients.clone(),
                 room: room.clone(),
-                resident: join.server.clone(),
+                giver: join.server.clone(),
                 participation: room.status().log_end.participation(),
                 fed,
             };
@@ -144,12 +149,37 @@ async fn page_of_history(clients: &PeerClients, join: &Signed, end: HistoryEnd) 
     Some(usable(clients.transport.send_within(&join.server, request, LIMITS).await)?.page)
 }
 
+/// Has a Wade witness feed us in place of the plain resident of `join`, if the room is busy. Otherwise the
+/// first message waits for a round trip for each generation of its ancestors, and for their member events.
+pub(super) async fn from_a_witness(
+    peer_clients: PeerClients,
+    room: Room,
+    mut join: Signed,
+    fed: broadcast::Sender<OwnedRoomId>,
+) -> Option<()> {
+    let participation = room.status().log_end.participation();
+    once_parents_are_wanted(&room).await?;
+    let mut witnesses =
+        witnesses_with(Extension::FastJoin, &peer_clients, &room, &join.server).await;
+    join.server = witnesses.next().await?;
+    // Backfill asks for history as it would have, since the witness has made no offer.
+    let check = |page| {
+        let way = WayIn::new(Route::JoinFeed, &room, &join.server);
+        let page = Page { history: Vec::new(), ..page };
+        joined(spawn(check(peer_clients.verifier.clone(), way, join.version, page)))
+    };
+    let pages = pages(&peer_clients, &join, None, None).map(check).buffered(PAGES_AHEAD);
+    let (peer_clients, room, giver) = (peer_clients.clone(), room.clone(), join.server.clone());
+    let destination = Destination { peer_clients, room, giver, participation, fed };
+    usable(destination.pour(Box::pin(pages)).await)
+}
+
 /// `silent` is told when a page is overdue, or does not come at all, while the join is little known.
 fn pages<'a>(
     peer_clients: &'a PeerClients,
     join: &'a Signed,
     part: Option<Part>,
-    silent: mpsc::Sender<()>,
+    silent: Option<mpsc::Sender<()>>,
 ) -> impl Stream<Item = Page> + 'a {
     let Signed { server, event, .. } = join;
     let end = Instant::now() + LONGEST;
@@ -178,7 +208,7 @@ fn pages<'a>(
         }
         None
     };
-    stream::unfold((0, part, Some(silent)), next)
+    stream::unfold((0, part, silent), next)
 }
 
 async fn check(verifier: Verifier, way: WayIn, version: RoomVersion, page: Page) -> Checked {
@@ -207,7 +237,7 @@ async fn check(verifier: Verifier, way: WayIn, version: RoomVersion, page: Page)
 struct Destination {
     peer_clients: PeerClients,
     room: Room,
-    resident: OwnedServerName,
+    giver: OwnedServerName,
     participation: u32,
     fed: broadcast::Sender<OwnedRoomId>,
 }
@@ -240,10 +270,10 @@ impl Destination {
         for task in finishing {
             bare.extend(joined(task).await?);
         }
-        tracing::info!(room = %self.room.id(), resident = %self.resident, events, "the feed has ended");
+        tracing::info!(room = %self.room.id(), giver = %self.giver, events, "the feed has ended");
         // The resident may lack content that our user may read, as one who was invited. Any of these
         // may be shown later, whether or not it is history yet.
-        let source = self.peer_clients.source(&self.room, self.resident.clone());
+        let source = self.peer_clients.source(&self.room, self.giver.clone());
         join_all(bare.iter().map(|&message| source.note_redacted_copy(message))).await;
         source.forget_rooms_notes(bare).await;
         Ok(())
@@ -257,7 +287,7 @@ impl Destination {
     ) -> Result<Vec<EventHash>> {
         let mut bare = Vec::new();
         if !news.keyless.is_empty() || !support.keyless.is_empty() {
-            let way = WayIn::new(Route::JoinFeed, &self.room, &self.resident);
+            let way = WayIn::new(Route::JoinFeed, &self.room, &self.giver);
             let verified = async |events| {
                 let outcomes = self.peer_clients.verifier.verify(&way, events).await;
                 Vec::from_iter(outcomes.into_iter().filter_map(usable))
@@ -279,11 +309,11 @@ impl Destination {
     async fn give(&self, news: Vec<Verified>, support: Vec<Verified>) -> Result<Vec<Verified>> {
         // Where history is not shared they are all redacted, and the join must not wait for
         // authors.
-        let source = self.peer_clients.source(&self.room, self.resident.clone());
+        let source = self.peer_clients.source(&self.room, self.giver.clone());
         join_all(news.iter().map(|copy| source.recover_content_later(copy))).await;
         let unstored = self.room.store_outliers(support).await?;
         if !news.is_empty() {
-            self.room.receive(news, self.resident.clone(), Arrival::Pushed).await?;
+            self.room.receive(news, self.giver.clone(), Arrival::Pushed).await?;
         }
         Ok(unstored)
     }

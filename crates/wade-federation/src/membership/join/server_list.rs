@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use futures_util::{StreamExt, future, stream::FuturesUnordered};
+use futures_util::{Stream, StreamExt, future, stream::FuturesUnordered};
 use ruma::OwnedServerName;
 use wade_keys::Witnesses;
 use wade_limits::sizes;
@@ -28,21 +28,35 @@ const LIMITS: Limits =
 
 /// Only Wade witnesses are asked, since a plain one could answer only with the whole state.
 pub(super) async fn complete(clients: PeerClients, room: Room, resident: OwnedServerName) {
-    let Ok(witnesses) = Witnesses::named_in(&room).await else { return };
-    let others = || witnesses.all().filter(|&witness| *witness != resident);
-    // Only its keys say whether a server speaks Wade, and the resident chooses whose the join has needed.
-    clients.keys.meet(others());
-    let if_wade = async |witness: OwnedServerName| {
-        clients.keys.answer_of(&witness).await;
-        clients.keys.shares(&witness, Extension::StateDigests).then_some(witness)
-    };
+    let witnesses = witnesses_with(Extension::StateDigests, &clients, &room, &resident).await;
     let ask = async |witness: OwnedServerName| {
         if let Err(failure) = add_servers_of(&witness, &clients, &room).await {
             tracing::debug!(room = %room.id(), "a witness did not list the servers: {failure}");
         }
     };
-    let met = FuturesUnordered::from_iter(others().cloned().map(if_wade));
-    met.filter_map(future::ready).take(ASKED).for_each_concurrent(None, ask).await;
+    witnesses.take(ASKED).for_each_concurrent(None, ask).await;
+}
+
+/// The witnesses other than the `resident` that have `extension`, as their keys come.
+pub(super) async fn witnesses_with(
+    extension: Extension,
+    clients: &PeerClients,
+    room: &Room,
+    resident: &OwnedServerName,
+) -> impl Stream<Item = OwnedServerName> + Unpin + use<> {
+    let witnesses = Witnesses::named_in(room).await;
+    let others = witnesses.iter().flat_map(Witnesses::all).filter(|&witness| witness != resident);
+    let others = Vec::from_iter(others.cloned());
+    // Only its keys say whether a server speaks Wade, and the resident chooses whose the join has needed.
+    clients.keys.meet(others.iter());
+    let if_able = |witness: OwnedServerName| {
+        let keys = clients.keys.clone();
+        async move {
+            keys.answer_of(&witness).await;
+            keys.shares(&witness, extension).then_some(witness)
+        }
+    };
+    FuturesUnordered::from_iter(others.into_iter().map(if_able)).filter_map(future::ready)
 }
 
 async fn add_servers_of(

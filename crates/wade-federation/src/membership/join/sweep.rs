@@ -35,8 +35,7 @@ const MAX_STARTING_POINTS: usize = 20;
 const MAX_PAGES: usize = 16;
 
 pub(super) async fn sweep(peer_clients: PeerClients, room: Room, resident: OwnedServerName) {
-    let lacks_parents = room.until(|status| wanted_parents(status).next().is_some());
-    let Ok(status) = time::timeout(FIRST_PUSHES, lacks_parents).await else { return };
+    let Some(status) = once_parents_are_wanted(&room).await else { return };
     let unseen =
         wanted_parents(&status).map(|id| (status.join_boundary.depth, id.clone())).collect();
     let walk = Walk {
@@ -63,6 +62,12 @@ pub(super) async fn sweep(peer_clients: PeerClients, room: Room, resident: Owned
             return;
         }
     }
+}
+
+/// `None` if the room is not busy.
+pub(super) async fn once_parents_are_wanted(room: &Room) -> Option<Status> {
+    let lacks_parents = room.until(|status| wanted_parents(status).next().is_some());
+    time::timeout(FIRST_PUSHES, lacks_parents).await.ok()
 }
 
 /// Leaves out the join's own, which are always lacking.

@@ -14,10 +14,10 @@ use crate::{HistoryEnd, Result, engine::Engine, history_end::ResidentsWord};
 pub(crate) const FIRST_SCREEN_FIELD: &str = "first screen";
 
 impl Engine {
-    /// Counts only if our first join is all that the log has. A later participation has earlier events
+    /// For the turn of our first join. A later participation has earlier events
     /// of its own, of which the resident's word says nothing.
     pub(crate) fn end_history_at(&mut self, end: HistoryEnd) -> Result<()> {
-        if self.log.end() == LogIndex::start_of(1).next()
+        if self.log.participation() == 1
             && self.extent_of_gap(1)?.0 == self.log.start()
             && let Some(end) = end.if_plausible(self.log.join_boundary().depth)
         {
@@ -81,20 +81,24 @@ impl Engine {
     }
 
     /// The row before which `event` belongs, if it is history from below the first screen.
-    pub(super) fn first_screen_above(&self, event: &Event) -> Option<LogIndex> {
+    pub(super) fn first_screen_above(&mut self, event: &Event) -> Result<Option<LogIndex>> {
         let boundary = self.log.join_boundary();
-        let is_below = boundary.word().is_some_and(|word| event.depth() <= word.end.rest_depth);
-        self.gaps.first_screen.filter(|_| is_below)
+        let Some((screen, word)) = self.gaps.first_screen.zip(boundary.word()) else {
+            return Ok(None);
+        };
+        let is_below =
+            !word.end.lists(event.id()) && self.plausible_depth(event)? <= word.end.rest_depth;
+        Ok(is_below.then_some(screen))
     }
 
-    /// Those of `ids` that the first screen does not show already.
-    pub(super) fn not_on_first_screen(
+    /// Those of `ids` that backfill has not shown already, if there is a first screen. Any other would hold it up.
+    pub(super) fn unless_shown_as_history(
         &mut self,
         ids: &[OwnedEventId],
     ) -> Result<Vec<OwnedEventId>> {
-        let (boundary, mut others) = (self.log.join_boundary(), Vec::new());
+        let mut others = Vec::new();
         for id in ids {
-            if !(boundary.ends_with(id) && self.is_shown_as_history(id, 1)?) {
+            if self.gaps.first_screen.is_none() || !self.is_shown_as_history(id, 1)? {
                 others.push(id.clone());
             }
         }

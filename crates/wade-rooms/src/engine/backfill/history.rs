@@ -280,7 +280,8 @@ impl Engine {
         if self.is_any_unshown(&added)? {
             self.unsettle(LogIndex::start_of(participation), oldest)?;
         }
-        self.keep_below(oldest, &added)
+        // One that was in the frontier already may just have been shown, among the rows of the first screen.
+        self.keep_below(oldest, if self.gaps.first_screen.is_some() { ids } else { &added })
     }
 
     /// Fills the frontier up from its [overflow](super::overflow).

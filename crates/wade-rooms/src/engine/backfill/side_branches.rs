@@ -81,7 +81,7 @@ impl Engine {
         if self.horizon.closes_gap(participation) {
             return Ok(());
         }
-        let ids = &self.not_on_first_screen(ids)?;
+        let ids = &self.unless_shown_as_history(ids)?;
         if self.is_any_unshown(ids)? {
             self.give_up_first_screen_for(event);
         }

@@ -3,7 +3,7 @@
 use ruma::OwnedEventId;
 use serde::{Deserialize, Serialize};
 use wade_graph::Graph;
-use wade_store::rooms::{Display, LogIndex};
+use wade_store::rooms::{Display, HistoryIndex, LogIndex};
 
 use super::history::MOST_UNASKED;
 use crate::{Result, engine::Engine};
@@ -120,13 +120,19 @@ impl Engine {
                 && row.log_index > LogIndex::start_of(oldest.participation())
                 && let event = self.buffer.event(index)?
                 && self.log.join_boundary().is_after(&event)
-                && let Some(anchor) =
-                    (event.depth() < reached).then_some(oldest).or(self.first_screen_above(&event))
             {
-                older.push((event, row.log_index, anchor));
+                let is_older = event.depth() < reached;
+                match self.first_screen_above(&event)? {
+                    // Its ancestors go with it, since none of them is on that screen either.
+                    Some(screen) => {
+                        let anchor = if is_older { oldest } else { screen };
+                        self.history_order.put_before(&event, HistoryIndex::of(anchor));
+                    }
+                    None => older.extend(is_older.then_some((event, row.log_index))),
+                }
             }
         }
-        older.sort_by_key(|(event, ..)| event.depth());
-        older.iter().try_for_each(|(event, row, anchor)| self.move_alone(event, *row, *anchor))
+        older.sort_by_key(|(event, _)| event.depth());
+        older.iter().try_for_each(|(event, row)| self.move_alone(event, *row, oldest))
     }
 }

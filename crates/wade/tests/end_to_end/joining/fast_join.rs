@@ -6,11 +6,12 @@ use std::{
 };
 
 use futures_util::future::join_all;
+use ruma::MilliSecondsSinceUnixEpoch;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 use wade_protocol::feed;
 
-use super::{converge, public_room, push};
+use super::{Pen, converge, pdu, promote, public_room, push};
 use crate::harness::{Gate, Puppet, Speaks, User, World, escape, eventually, texts};
 
 /// Ada speaks after the hub has made its offer, so that the join does not cite her message, and
@@ -47,6 +48,70 @@ async fn a_newcomer_is_fed_what_was_said_beside_its_join_and_just_before() {
     let page = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=5")).await.ok();
     let screen = ["Beside", "Earlier 29", "Earlier 28", "Earlier 27"];
     assert_eq!(texts(&page["chunk"], "/content/body"), screen);
+}
+
+/// A server that lags has made two messages long ago: one on a parent from the first screen, and one from below it.
+#[tokio::test]
+async fn what_reaches_the_resident_after_its_offer_is_news_and_holds_up_no_first_screen() {
+    let world = World::new();
+    let ((hub, gate), newcomer, slow) =
+        tokio::join!(world.gated_wade(), world.wade(), Puppet::new(&world));
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let (pen, mut late) = (Pen::of(&slow, &hub, &ada, &room).await, Vec::new());
+    for number in 0..40 {
+        let earlier = ada.say(&room, &format!("Earlier {number}")).await;
+        if [5, 35].contains(&number) {
+            let next = slow.make_join(&room, hub.name()).await.ok();
+            let pen = pen.clone().at_depth(next["event"]["depth"].as_u64().unwrap());
+            let pen = pen.dated(MilliSecondsSinceUnixEpoch::now());
+            late.push(pen.message(&format!("After {number}"), &earlier));
+        }
+    }
+    for way in ["/send_join/", "/event", "/get_missing_events/", "/backfill/", "/state", ".heads/"]
+    {
+        gate.hold(way);
+    }
+    let arrive = async {
+        gate.is_asked("/send_join/").await;
+        push(&slow, &hub, &Vec::from_iter(late.iter().map(pdu))).await.ok();
+        ada.sees(&room, late[1].id().as_str()).await;
+        gate.stop_holding("/send_join/");
+    };
+    tokio::join!(bob.join(&room, hub.name()), arrive);
+
+    for message in &late {
+        bob.sees(&room, message.id().as_str()).await;
+    }
+    let path = format!("/rooms/{room}/messages?dir=b&limit=23");
+    let screen = async || {
+        let bodies = texts(&bob.get(&path).await.ok()["chunk"], "/content/body").join(", ");
+        bodies.contains("Earlier").then_some(bodies)
+    };
+    let earlier = Vec::from_iter((20..40).rev().map(|number| format!("Earlier {number}")));
+    let expected = format!("After 35, After 5, {}", earlier.join(", "));
+    assert_eq!(eventually("the first screen comes", screen).await, expected);
+}
+
+#[tokio::test]
+async fn a_wade_witness_feeds_a_newcomer_whose_resident_is_plain() {
+    let world = World::new();
+    let ((hub, gate), (witness, witness_gate), newcomer) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.gated_wade(), world.wade());
+    let ((ada, room), cleo, bob) =
+        tokio::join!(public_room(&hub), witness.user("cleo"), newcomer.user("bob"));
+    cleo.join(&room, hub.name()).await;
+    cleo.sees(&room, &promote(&ada, &room, &cleo.id).await).await;
+    converge(&cleo, &ada, &room).await;
+    for other_way in ["/event", "/get_missing_events/", "/backfill/", "/state", ".heads/"] {
+        gate.hold(other_way);
+        witness_gate.hold(other_way);
+    }
+
+    let beside = a_message_beside_the_join(&gate, &ada, &bob, &room).await;
+    cleo.sees(&room, &beside).await;
+    ada.say(&room, "After").await;
+
+    bob.sees(&room, &beside).await;
 }
 
 #[tokio::test]
@@ -172,9 +237,14 @@ async fn a_feed_that_breaks_off_once_the_join_is_well_known_sets_off_no_second_b
     let world = World::new();
     let ((hub, gate), newcomer) = tokio::join!(world.gated_wade(), world.wade());
     let ((_, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
-    gate.falsify(".feed/", |page| match page["history"][0].is_string() {
-        true => page["is_little_known"] = json!(false),
-        false => page["next"] = json!("no number"),
+    let pages_of_news = AtomicU32::new(0);
+    gate.falsify(".feed/", move |page| {
+        if page["history"][0].is_null() {
+            match pages_of_news.fetch_add(1, Relaxed) {
+                0 => page["is_little_known"] = json!(false),
+                _ => page["next"] = json!("no number"),
+            }
+        }
     });
 
     bob.join(&room, hub.name()).await;
