@@ -28,13 +28,17 @@ pub enum Side {
 
 const MAX_THREADS: usize = 4;
 
-/// It only runs tasks. Their sockets stay with the runtime that opened them.
-static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
+/// For each [`Side`], since a newcomer also calls more servers at once than there are places. They only run
+/// tasks, whose sockets stay with the runtime that opened them.
+static THREADS: [LazyLock<Runtime>; 2] =
+    [LazyLock::new(|| threads("handshakes out")), LazyLock::new(|| threads("handshakes in"))];
+
+fn threads(name: &str) -> Runtime {
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
     let mut builder = runtime::Builder::new_multi_thread();
-    builder.worker_threads(cores.min(MAX_THREADS)).thread_name("handshakes");
+    builder.worker_threads(cores.min(MAX_THREADS)).thread_name(name);
     builder.build().expect("it opens no files")
-});
+}
 
 /// Runs `handshake`, on another thread if many are under way. It must use no timer, and it ends if
 /// the caller is dropped.
@@ -51,7 +55,7 @@ async fn run<T: Send + 'static>(side: Side, handshake: Boxed<T>) -> T {
         return handshake.await;
     }
     let mut task = JoinSet::new();
-    task.spawn_on(handshake, THREADS.handle());
+    task.spawn_on(handshake, THREADS[side as usize].handle());
     joined(async { task.join_next().await.expect("it has a task") }).await
 }
 
@@ -62,7 +66,7 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn only_a_few_of_a_crowd_of_callers_run_in_place_and_our_own_call_still_does() {
+    async fn only_a_few_of_a_crowd_run_in_place_and_our_own_calls_never_wait_behind_callers() {
         static ALL_BEGUN: LazyLock<Barrier> = LazyLock::new(|| Barrier::new(100));
         let crowd = JoinSet::from_iter((0..100).map(|number| {
             let side = if number < 99 { Side::Server } else { Side::Client };
@@ -73,5 +77,17 @@ mod tests {
         }));
         let threads = crowd.join_all().await;
         assert_eq!(threads.iter().filter(|&&id| id == thread::current().id()).count(), 12 + 1);
+
+        // Both crowds are in this test, since the places are the whole process's.
+        let crowds = JoinSet::from_iter((0..100).map(|number| {
+            shake_hands([Side::Client, Side::Server][number % 2], async move {
+                ALL_BEGUN.wait().await;
+                (number % 2, thread::current().id())
+            })
+        }));
+        let mut moved = crowds.join_all().await;
+        moved.retain(|&(_, id)| id != thread::current().id());
+        assert_eq!(moved.len(), 100 - 2 * 12);
+        assert!(moved.iter().all(|&(side, id)| !moved.contains(&(1 - side, id))));
     }
 }
