@@ -38,7 +38,7 @@ async fn a_ban_in_flight_beside_the_join(
         }
     }
 
-    // Each side goes on alone, and the hub's further, so that the ban lies below the join's depth.
+    // Each side goes on alone, and the hub's further, so that the ban lies below the first screen.
     // Repair is held too, or on a slow machine it would heal the fork before the join.
     for gate in [&gate, &others_gate] {
         gate.hold("/send/");
@@ -46,10 +46,12 @@ async fn a_ban_in_flight_beside_the_join(
     }
     cleo.post(&format!("/rooms/{room}/ban"), json!({ "user_id": rogue.user() })).await.ok();
     cleo.say(&room, "Good riddance").await;
-    for _ in 0..12 {
+    for _ in 0..30 {
         ada.say(&room, "Meanwhile").await;
     }
     gate.hold("/state");
+    // The feed would bring the ban as news, whose state follows from its parent's.
+    gate.forbid(&[".feed/"]);
     bob.join(&room, hub.name()).await;
     let hello = bob.say(&room, "Hello").await;
     gate.release();

@@ -72,7 +72,7 @@ async fn what_reaches_the_resident_after_its_offer_is_news_and_holds_up_no_first
         gate.hold(way);
     }
     let arrive = async {
-        gate.is_asked("/send_join/").await;
+        newcomer.logs("sending the join").await;
         push(&slow, &hub, &Vec::from_iter(late.iter().map(pdu))).await.ok();
         ada.sees(&room, late[1].id().as_str()).await;
         gate.stop_holding("/send_join/");
@@ -107,8 +107,15 @@ async fn a_wade_witness_feeds_a_newcomer_whose_resident_is_plain() {
         witness_gate.hold(other_way);
     }
 
-    let beside = a_message_beside_the_join(&gate, &ada, &bob, &room).await;
-    cleo.sees(&room, &beside).await;
+    gate.hold("/send_join/");
+    let speak = async {
+        newcomer.logs("sending the join").await;
+        let beside = ada.say(&room, "Beside").await;
+        cleo.sees(&room, &beside).await;
+        gate.stop_holding("/send_join/");
+        beside
+    };
+    let (_, beside) = tokio::join!(bob.join(&room, hub.name()), speak);
     ada.say(&room, "After").await;
 
     bob.sees(&room, &beside).await;
@@ -147,7 +154,7 @@ async fn a_feed_outlasts_a_lull_while_few_servers_know_of_the_join() {
     }
     let pages = AtomicU32::new(0);
     gate.falsify(".feed/", move |page| {
-        if pages.fetch_add(1, Relaxed) < 5 {
+        if page["history"][0].is_null() && pages.fetch_add(1, Relaxed) < 5 {
             (page["news"], page["support"], page["next"]) = (json!([]), json!([]), json!(0));
         }
     });
