@@ -13,8 +13,8 @@ So the screen waits for two rounds of backfill, and each waited in turn for the 
 | Answer with what is held | 0.4 to 0.6 s after the join in a trial, but the page can skip messages. |
 | Give the rows that are too deep for any missing event to descend from | A generation has about 14 events, and only the last one is safe. That is no screen, so it was not built. |
 | Ask a plain resident for 32 member events at a time | It gained nothing in a trial, and Synapse limits the rate. |
-| Have the feed bring the side branches' parents, and settle the gap by it | Not built. It is the only one of these that could reach the floor. |
-| **Shorten each round** | Built. |
+| Have the feed bring the side branches' parents, and settle the gap by it | The only one of these that could reach the floor. It led to [what stands now](#history-ends-at-the-offer). |
+| **Shorten each round** | Built first. It still serves after a rejoin, and through a plain resident. |
 
 ## The choice
 
@@ -66,7 +66,7 @@ A first page had about 80 new events and 120 member events, and took 0.9 s to ve
 what belongs among the rows that it has, the rest of a screen, and eight more. In [seed 64001](the-storm.md#reserves-at-full-size) most rounds so had under 25 new events.
 
 That is not enough. The median was 5.2 s, and one of fifty came within 3 s. Every newcomer needed a second round, for branches that the feed brought during the first, and the first page came only 0.7 to 2 s after the join, while the room was coming for its key.
-So the screen must be settled before that rush, by the feed. The resident would list the side branches with the history, and a branch that is too shallow to belong among the rows would not unsettle them. Neither is built.
+So the screen must be settled before that rush, by the feed. The resident would list the side branches with the history, and a branch that is too shallow to belong among the rows would not unsettle them.
 
 A test that failed once under load showed another wait. A scroll that had asked the resident just before the feed's history came went on waiting for that answer. It now reads its page again at once.
 
@@ -86,3 +86,59 @@ To refuse every client would be simpler, but matrix-rust-sdk cannot look up one 
 | full state | 25.6, 24.1, 23.5 s | 22.4, 21.3, 21.9 s |
 | its CPU | 44.8, 42.4, 40.9 s | 37.7, 34.0, 36.9 s |
 | the newcomer's memory | 325, 349, 332 MiB | 288, 289, 283 MiB |
+
+## History ends at the offer
+
+A prototype had the feed bring the 24 deepest events, side branches included, and settle the gap by them. Alone that took the screen from 3 s to 1.1 s. But in `storm-small` four screens of twelve were out of order.
+At the peak, 20 to 40 events reach the resident after its offer, and are dated before the join. By depth and date they are history, and they descend from the screen. No way of fetching them faster mends that: they must not be history.
+
+| | |
+|---|---|
+| Leave the boundary, and have backfill put such events after the join | Not built. Rows that rest on estimates would lie among those that a re-authorization reads. |
+| Lower the boundary's depth to the screen's last row | Not built. That depth also says which events may be heads, and no resident's word may decide that. |
+| Learn the screen from the feed's first page | Not built. A push can come before that page, and an event would be history at first and news later. |
+| **The offer names the screen, and the greatest depth of all else** | Built. It is known in the commit that makes the join, and costs about 1 kB. |
+
+An event that is deeper than that and not on the screen then counts as if it were dated after our join. That way is well trodden, by every server that lags. The resident's word is a record of its own, so a stored boundary means what it did.
+The rest of the gap is unsettled as before. Only a page's floor is never above the screen's last row, and a newcomer's page ends there, or it would wait in the rush for rows that nobody needs yet.
+
+The feed also names the shallower events that its resident got after the offer. They are news too, and no page waits for backfill to prove that. This is what lets a slow clock's message into a sync.
+A resident that lies can have up to 96 generations of history fetched as news. It could already choose our join's depth.
+
+Each row is one run of `lone-join` with seed 1, on eight cores of a machine at a load of 90 to 170. Joins returned after 1.1 to 1.2 s in all.
+
+| | first screen | first message read |
+|---|---|---|
+| before, and builds that differ in other ways (nine runs) | 2.5 to 4.7 s | 1.2 to 2.4 s |
+| the offer names the screen | 2.08, 2.55, 1.09 s | 1.95, 2.30, 2.18 s |
+| with the three changes below, which were not timed apart | 1.36, 1.17 s | 1.56, 1.37 s |
+
+In `storm-small` the second row gave twelve right screens, after 0.68 to 0.83 s.
+
+### What failed
+
+**An old event stayed just before the join, and the page waited for its place.** It was to be moved below the screen unless a parent had a later place, and the hidden row of one of the join's parents often has.
+It now takes its ancestors along. The random test found two more such events: one that was in the frontier already when it was shown, and one that backfill had shown and that entered the frontier again.
+
+**The first page of news had become stale.** Its eight events used to be dated after the join. Now they were the first eight after the offer, which a busy resident gets 0.1 to 0.3 s late, so all were older than the user's request.
+The next page waited for keys in the rush. The first now goes on until it has eight that are dated after the join, or a hundred in all.
+
+**Our own handshakes waited behind the rush.** Twelve have places of their own, but a newcomer asks some sixty servers for keys at once, and the rest shared their threads with 2,400 callers. Each side now has its own threads.
+
+### What is left
+
+- A rejoin, and a join through a plain resident, have no first screen. A plain resident's could be had by `/backfill` beside `send_join`, since the IDs prove the depths before any key is here.
+- If the last event of older history is dated after our join, a page that has it still waits for backfill.
+- A request for a page makes some fourteen trips to the store's threads, and in the rush each can take 0.1 s.
+
+## A plain resident, and Wade witnesses
+
+In `wild-short` one join read its first message after 3.2 to 3.6 s in three of four runs on a busy machine, and after 1.8 s on a quiet one. Its resident is plain, so the join took 1.4 s, and there was no feed.
+The ancestors of the first pushes were then fetched a generation at a time, each with its member events. Those are asked of one Wade server, drawn by lot, and 1.95 s into the join that one was cut off.
+Its batches failed only after a second, and the room is closed, so nothing was shown early meanwhile.
+
+| | |
+|---|---|
+| Ask a second server beside a late batch | Not built. It would save 0.6 s of the wait, and in a storm every batch is late. |
+| Sweep by `/backfill` in small rooms too | Not built. Plain peers do not expect it (ruling 10), and it brings no member events. |
+| **Ask a Wade witness for the feed** | Built. It needs only to hold the join, and gives those events with their member events in one round trip. |
