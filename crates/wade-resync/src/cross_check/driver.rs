@@ -173,6 +173,7 @@ impl Driver {
                 has_digests: true,
                 is_costly: false,
                 is_via: false,
+                is_later: false,
             };
             known
                 .or(is_member.then_some(member))
@@ -386,10 +387,23 @@ impl Driver {
                 let has_digests = self.peer_clients.keys.shares(&server, Extension::StateDigests);
                 let (is_costly, is_via) =
                     (!has_digests && !is_small, witnesses.has_chosen(&server));
-                candidates.push(Candidate { server, role, has_digests, is_costly, is_via });
+                candidates.push(Candidate {
+                    server,
+                    role,
+                    has_digests,
+                    is_costly,
+                    is_via,
+                    is_later: false,
+                });
             }
         }
-        Ok(candidates)
+        let date = move |view: &View| {
+            for candidate in &mut candidates {
+                candidate.is_later = view.came_after_our_join(&candidate.server)?;
+            }
+            Ok(candidates)
+        };
+        self.room.read(date).await
     }
 }
 

@@ -55,6 +55,8 @@ pub(super) struct Candidate {
     pub(super) is_costly: bool,
     /// Whoever chose the join's `via` may have chosen all of it, so together they count as one witness.
     pub(super) is_via: bool,
+    /// Whether it joined after us. Its word on a state at our join may then be our own, so it confirms nothing.
+    pub(super) is_later: bool,
 }
 
 impl Candidate {
@@ -356,6 +358,8 @@ impl Case {
 
     fn has_two_witnesses(&self, candidates: &[Candidate]) -> bool {
         let agreeing = candidates.iter().filter(|it| it.role == Role::Vouched && !self.awaits(it));
+        let agreeing =
+            agreeing.filter(|it| !it.is_later || self.source.as_ref() == Some(&it.server));
         let apart = BTreeSet::from_iter(agreeing.map(|it| (!it.is_via).then_some(&it.server)));
         apart.len() >= TO_CONFIRM
     }
@@ -412,10 +416,12 @@ impl Case {
         self.pause < BACKOFF.longest && (has_failed || self.is_unresolved)
     }
 
-    /// A server that only the state source has named proves nothing while there are better ones to await.
+    /// A server that only the state source has named, or that came later, proves nothing while there are better ones to await.
     fn is_proven(&self, candidates: &[Candidate]) -> bool {
         let is_witness = |other: &Candidate| {
-            other.role != Role::Listed && self.source.as_ref() != Some(&other.server)
+            other.role != Role::Listed
+                && !other.is_later
+                && self.source.as_ref() != Some(&other.server)
         };
         self.heard.iter().any(is_witness)
             || !self.heard.is_empty() && !candidates.iter().any(is_witness)

@@ -24,6 +24,7 @@ fn plain(name: &str, role: Role) -> Candidate {
         has_digests: false,
         is_costly: false,
         is_via: false,
+        is_later: false,
     }
 }
 
@@ -317,4 +318,20 @@ fn every_witness_that_disputes_our_state_is_heard() {
     };
     assert_eq!(heard_of(8), 8);
     assert_eq!(heard_of(9), 9, "a ninth dispute is dropped");
+}
+
+#[test]
+fn a_server_that_joined_after_us_confirms_nothing() {
+    for is_later in [false, true] {
+        let echo = Candidate { is_later, ..wade("echo", Vouched) };
+        let mut room = Room::new(&["hub"], vec![wade("hub", Vouched), echo, wade("mod", Vouched)]);
+
+        room.run(Duration::from_mins(1), |name| name == "echo");
+        assert_eq!(room.machine.has_two_witnesses(&room.candidates), !is_later);
+        room.run(DAY, |name| name == "echo");
+        assert_eq!(room.unchecked.is_empty(), !is_later);
+
+        room.run(DAY, |_| true);
+        assert!(room.unchecked.is_empty());
+    }
 }

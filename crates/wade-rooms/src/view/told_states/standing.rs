@@ -170,6 +170,12 @@ impl View {
             && !self.has_gone_since_our_join(server)?)
     }
 
+    /// Whether `server` has a member now, and had none by the state at our join.
+    pub fn came_after_our_join(&self, server: &ServerName) -> Result<bool> {
+        let Some(at_join) = self.state_at_join()? else { return Ok(false) };
+        Ok(!self.has_member_in(at_join, server)? && self.is_in_room(server)?)
+    }
+
     pub(super) fn has_gone_since_our_join(&self, server: &ServerName) -> Result<bool> {
         Ok(match (self.status.state.full(), self.state_at_join()?) {
             (Some(_), Some(at_join)) => {
