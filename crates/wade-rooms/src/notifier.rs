@@ -33,6 +33,10 @@ impl Notifier {
         self.by_server.follow(room, before.map_or(&nobody, |b| &b.destinations), &now.destinations);
         // No worker can find a room until it is established, so what was reported until then is lost.
         let before = before.filter(|before| before.is_established() == now.is_established());
+        if before.is_some_and(|before| !before.why_interim().eq(now.why_interim())) {
+            let reasons = Vec::from_iter(now.why_interim());
+            tracing::debug!(%room, ?reasons, "the reasons to flag its state as interim have changed");
+        }
         // A change of state may have changed the ACL.
         let may_reach_others = before.is_none_or(|before| {
             before.state != now.state

@@ -7,10 +7,10 @@ use wade_store::{Sqlite, Store};
 
 use super::{
     latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
-    model::{FOUNDER, Model, member, message},
+    model::{FOUNDER, Model, member, message, topic, unproven_copy},
     server::Server,
 };
-use crate::{Arrival, Display};
+use crate::{Arrival, Display, Interim, engine::Demand};
 
 const PUPPET: &str = "@puppet:rogue";
 
@@ -127,6 +127,46 @@ fn true_levels_count_both_before_and_after_a_peer_tells_the_state_there() {
 
     assert!(server.shown(Display::Quiet).contains(&news));
     server.assert_agrees(&model);
+}
+
+/// The state at our join rests on those levels, by a topic, and they have lost to the founder's.
+#[test]
+fn an_auth_event_that_was_unproven_is_checked_once_its_key_has_come_and_the_flag_then_ends() {
+    let mut model = room();
+    let fork = [model.add(member(PUPPET, PUPPET, "join"))];
+    let levels = [model.add(model.levels(MALLORY, json!({MALLORY: 50, PUPPET: 1})))];
+    model.add(topic(FOUNDER, "Lathes"));
+    model.add_after(model.levels(FOUNDER, json!({})), &fork, &[]);
+    chatter(&mut model);
+    let join = model.add(member(ADA, ADA, "join"));
+    let store = Store::new(Sqlite::in_memory().unwrap()).unwrap();
+    let mut server = Server::new(&store, "newcomer", &model);
+    let (version, proven) = (model.oracle.version, model[&levels[0]].event.clone());
+    server.store_outliers(&model, proven.authorizers(version));
+    server.engine.store_outliers(vec![unproven_copy(version, &proven)], Demand::Soon).unwrap();
+    // The helpers would bring the proven copy with the topic's auth chain.
+    let others = model.order.iter().filter(|id| **id != levels[0] && **id != join);
+    let others = others.map(|id| model[id].event.clone()).collect();
+    server.engine.store_outliers(others, Demand::Soon).unwrap();
+    server.run();
+    let unproven = server.view().find(&levels[0]).unwrap().unwrap().index;
+    let state = server.state_of_stored(&model[&join].before);
+    let (hub, members) = (ruma::owned_server_name!("hub"), crate::Members::Included);
+    server.engine.join(model[&join].event.clone(), hub, Vec::new(), state, members).unwrap();
+    server.run();
+    let news = model.add_after(message(PUPPET, "Hello"), &model.heads(), &levels);
+    server.push(&model, &news);
+    let status = server.engine.status();
+    assert!(status.unproven.contains(unproven) && !status.state.is_partial());
+
+    server.store_outliers(&model, levels);
+    let is_checking = |server: &Server| {
+        server.engine.status().why_interim().any(|why| why == Interim::UncheckedAuthEvent)
+    };
+    assert!(is_checking(&server));
+    server.resync(&model);
+
+    assert!(!is_checking(&server), "nothing checks it");
 }
 
 /// Mallory leaves, says so many things all the same, and forges levels on top. Gives those.

@@ -40,9 +40,10 @@ impl UnconfirmedAuth {
 }
 
 impl Engine {
-    /// Whether any unconfirmed auth event may yet be rejected without a new event.
+    /// Whether any unconfirmed auth event may yet be rejected without a new event. An unproven one is not checked.
     pub(crate) fn checks_auth_events(&self) -> bool {
-        !self.unconfirmed_auth.is_empty() && !self.supplied.has_given_up_on_auth
+        !self.supplied.has_given_up_on_auth
+            && self.unconfirmed_auth.0.keys().any(|&it| !self.unproven.contains(it))
     }
 
     pub(crate) fn find_unconfirmed_auth(&mut self, citer: &Event, before: State) -> Result<()> {
@@ -141,7 +142,7 @@ impl Engine {
         Ok(doubtful)
     }
 
-    fn check_unconfirmed_auth(
+    pub(super) fn check_unconfirmed_auth(
         &mut self,
         auth_event: EventIndex,
         origin: &ServerName,

@@ -60,6 +60,10 @@ impl Engine {
         }
         // It may have been asked for as a parent, and no answer will bring it now that it is held.
         self.pending.stored(copy.id());
+        if let Some(citer) = self.unconfirmed_auth.cited_by(event) {
+            self.supplied.has_given_up_on_auth = false;
+            self.check_unconfirmed_auth(event, &citer)?;
+        }
         self.authenticate(event, Authenticity::Upheld)
     }
 
