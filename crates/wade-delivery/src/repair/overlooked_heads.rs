@@ -133,7 +133,7 @@ impl Walker {
     /// Goes on until `walk` has an answer.
     async fn finish(&self, walk: &mut LongWalk) -> Result<()> {
         let (mut pause, mut giver) = (Duration::ZERO, None);
-        while walk.descent() == Descent::Unknown {
+        while walk.descent() == Descent::Missing {
             time::sleep(pause).await;
             self.room.until(Status::is_comparable).await;
             let _turn = self.turn.lock().await;

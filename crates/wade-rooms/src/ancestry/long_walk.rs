@@ -59,7 +59,7 @@ impl LongWalk {
     pub fn descent(&self) -> Descent {
         match self.open_ends().next() {
             _ if self.frontier.contains_key(&self.target.id) => Descent::Yes,
-            Some(_) => Descent::Unknown,
+            Some(_) => Descent::Missing,
             None => Descent::No,
         }
     }
@@ -119,7 +119,7 @@ mod tests {
         walk.start_from(vec![id(from)]);
         let last = (0..=from).rev().step_by(100).find(|&top| {
             walk.pass((top.saturating_sub(99)..=top).map(in_line));
-            walk.descent() != Descent::Unknown
+            walk.descent() != Descent::Missing
         });
         (walk.descent(), last.unwrap())
     }
@@ -141,7 +141,7 @@ mod tests {
 
         walk.pass((0..=600).filter(|&depth| depth != 550).map(in_line));
 
-        assert_eq!((walk.descent(), walk.frontier()), (Descent::Unknown, vec![id(550)]));
+        assert_eq!((walk.descent(), walk.frontier()), (Descent::Missing, vec![id(550)]));
     }
 
     #[test]

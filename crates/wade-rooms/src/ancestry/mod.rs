@@ -1,7 +1,7 @@
 //! Whether one event descends from another (ruling 19: ancestry is walked, not guessed).
 //!
 //! Only `prev_events` decide an answer. The order of the log, depths and times merely choose what
-//! is read first, so a false one can turn an answer into [`Descent::Unknown`], but never into its
+//! is read first, so a false one can turn an answer into [`Descent::TooLong`], but never into its
 //! opposite.
 
 pub(super) mod known;
@@ -36,8 +36,10 @@ pub enum Descent {
     Yes,
     /// Every way back ends at an ancestor of the other, or at the room's creation.
     No,
-    /// An event on the way is missing, or the way is too long.
-    Unknown,
+    /// An event on the way is missing. Only that event can tell.
+    Missing,
+    /// The walk has ended at its bound. Any member can bring that about, so it must open nothing.
+    TooLong,
 }
 
 pub(crate) fn parents(event: &Pdu) -> impl Iterator<Item = EventHash> {
@@ -109,12 +111,12 @@ fn search(
     while !later.reached.contains(&ancestor.hash()) {
         let Some((rank, (event, meta))) = later.unvisited.pop_last() else {
             let is_whole = later.missing.iter().all(|it| behind.reached.contains(it));
-            return Ok(if is_whole { Descent::No } else { Descent::Unknown });
+            return Ok(if is_whole { Descent::No } else { Descent::Missing });
         };
         behind.go_back_to(&mut events, rank, most_read)?;
         if !behind.reached.contains(&event.hash()) && may_be_passed(&event, &meta) {
             if reads.next().is_none() {
-                return Ok(Descent::Unknown);
+                return Ok(Descent::TooLong);
             }
             later.reach_parents(&mut events, &event)?;
         }
@@ -230,7 +232,7 @@ pub(crate) fn has_state_from(
     })?;
     Ok(match (is_found, unvisited.is_cut_short) {
         (true, _) => Descent::Yes,
-        (false, true) => Descent::Unknown,
+        (false, true) => Descent::TooLong,
         (false, false) => Descent::No,
     })
 }

@@ -403,3 +403,69 @@ fn a_join_past_a_gap_that_nobody_serves_does_not_inherit_the_state_that_we_gave_
     let state = server.engine.status().state.full().unwrap().state();
     assert!(server.whole(&model, state) == model.current());
 }
+
+/// Peers deny a parent to a server that they count out.
+#[test]
+fn a_parent_that_was_lost_before_a_rejoin_has_its_say_afterwards() {
+    const UMA: &str = "@uma:far";
+    // After a longer absence the state at the join is told, and otherwise it is derived.
+    for absence in [0, 30] {
+        let (mut server, mut model, fork) = under_full_state();
+        let [join, lost] =
+            branch(&mut model, &fork, [member(UMA, UMA, "join"), message(UMA, "Lost")]);
+        let parents = [fork[0].clone(), lost];
+        let deeds = [message(FOUNDER, "Both"), topic(FOUNDER, "Lathes"), member(UMA, UMA, "leave")];
+        let passed = branch(&mut model, &parents, deeds);
+        server.store_outliers(&model, [join]);
+        passed.iter().for_each(|id| server.push(&model, id));
+        server.give_up_on_missing();
+        let leave = server.view().find(&passed[2]).unwrap().unwrap().index;
+        assert!(server.view().meta(leave).unwrap().is_rejected());
+        server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+        (0..absence).for_each(|_| _ = model.add(message(FOUNDER, "Meanwhile")));
+        let again = model.add(member(ADA, ADA, "join"));
+        server.join(&model, &again);
+        server.restart();
+        server.resync(&model);
+
+        let back = model.add(member(UMA, UMA, "join"));
+        server.push(&model, &back);
+        server.resync(&model);
+        server.compare(&model, wade_graph::Trust::Vouched, |id| model[id].before.clone());
+
+        assert!(has(&server, &model, &back), "a rejection outlives the rejoin");
+        server.assert_agrees(&model);
+    }
+}
+
+/// Dee's change of name has crossed her kick, so she seems to have stayed.
+#[test]
+fn a_kick_closes_a_message_that_lacks_a_parent_however_far_back_it_is() {
+    for length in [1, <&crate::View as crate::ancestry::StoredEvents>::MOST_READ + 10] {
+        let (mut server, mut model) = among_members();
+        let fork = [server.send(&mut model, member(DEE, DEE, "join")).unwrap()];
+        let start = model.order.len();
+        let mut last = branch(&mut model, &fork, [member(FOUNDER, DEE, "leave")]);
+        for _ in 0..length {
+            last = branch(&mut model, &last, [message(FOUNDER, "And so on")]);
+        }
+        let [beside] = branch(&mut model, &fork, [message(MALLORY, "Beside")]);
+        let others = model.order[start..].to_vec();
+        let name = json!({"membership": "join", "displayname": "Dee"});
+        server.send(&mut model, draft(DEE, "m.room.member", Some(DEE), name)).unwrap();
+        for ids in others.chunks(50) {
+            let events = ids.iter().map(|id| model[id].event.clone()).collect();
+            server.engine.receive(events, ruma::server_name!("hub"), Arrival::Pushed).unwrap();
+            server.run();
+        }
+        let [lost] = branch(&mut model, &fork, [message(FOUNDER, "Lost")]);
+        let [secret] =
+            branch(&mut model, &[last[0].clone(), beside, lost], [message(FOUNDER, "A secret")]);
+
+        server.push(&model, &secret);
+        server.give_up_on_missing();
+
+        assert!(server.view().is_joined(DEE.try_into().unwrap()).unwrap());
+        assert!(may_read(&server, ADA, &secret) && !may_read(&server, DEE, &secret), "{length}");
+    }
+}

@@ -92,7 +92,7 @@ fn a_missing_event_never_turns_an_answer_into_its_opposite() {
             server.push(&model, id);
         }
         for (answer, truth) in answers(&model, &server.view()) {
-            assert!([truth, Descent::Unknown].contains(&answer), "it says {answer:?}");
+            assert!([truth, Descent::Missing].contains(&answer), "it says {answer:?}");
         }
     });
 }
@@ -118,7 +118,7 @@ fn a_way_that_is_too_long_is_unknown() {
     let ask = |event, other| descends(&view, &model[event].event, &model[other].event).unwrap();
     assert_eq!([ask(&line[100], &line[0]), ask(&line[100], &beside)], [Descent::Yes, Descent::No]);
     let last = line.last().unwrap();
-    assert_eq!([ask(last, &line[0]), ask(last, &beside)], [Descent::Unknown; 2]);
+    assert_eq!([ask(last, &line[0]), ask(last, &beside)], [Descent::TooLong; 2]);
 }
 
 #[test]
@@ -130,6 +130,6 @@ fn a_walk_towards_an_event_that_seems_newer_is_short_and_one_towards_an_older_is
     model.order[1..].iter().for_each(|id| server.push(&model, id));
     let (view, older, newer) = (server.view(), &model[&chain[50]].event, &model[&chain[99]].event);
 
-    assert_eq!(plausibly_descends(&view, older, newer).unwrap(), Descent::Unknown);
+    assert_eq!(plausibly_descends(&view, older, newer).unwrap(), Descent::TooLong);
     assert_eq!(plausibly_descends(&view, newer, older).unwrap(), Descent::Yes);
 }

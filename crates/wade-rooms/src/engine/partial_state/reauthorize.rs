@@ -469,6 +469,7 @@ impl Engine {
         self.turn_full(&reauth.without_state)?;
         self.review_rejected_restrictions()?;
         self.add_hidden_destinations()?;
+        self.take_up_left_bridges()?;
         self.check_all_bridges()?;
         if self.clear_shelf() {
             self.resume_seeking_holes()?;

@@ -187,7 +187,7 @@ impl Engine {
     pub(crate) fn lacks_way_to_last_event(&mut self, user: &UserId) -> Result<bool> {
         let heads = Vec::from_iter(self.heads.to_cite());
         let citing = self.weigh_last_event(user, &heads)?;
-        Ok(matches!(citing, Some(Citing::LeftOut(Descent::Unknown))))
+        Ok(matches!(citing, Some(Citing::LeftOut(Descent::Missing | Descent::TooLong))))
     }
 
     /// What `user` must cite beside `parents`.

@@ -110,23 +110,40 @@ impl Engine {
         Ok(())
     }
 
-    /// A new participation leaves the parents that are still missing to backfill.
+    /// A new participation leaves the parents that are still missing to backfill, until its state is full.
     pub(crate) fn leave_holes_to_backfill(&mut self) -> Result<()> {
         for (parent, child) in std::mem::take(&mut self.bridges.0) {
+            let (of_parent, of_child) =
+                (self.buffer.find_meta_of(parent)?, self.buffer.meta(child)?);
             // One that is stored may still have been waiting for its own parents.
-            if self
-                .buffer
-                .find_meta(&parent.event_id())?
-                .is_none_or(|(_, it)| it.log_index.is_none())
-            {
+            if of_parent.is_none_or(|(_, it)| it.log_index.is_none()) {
                 self.widen_gap(&*self.buffer.event(child)?)?;
+            }
+            if of_parent.is_none_or(|(_, it)| it.under_full_state.is_none())
+                && of_child.under_full_state.is_some()
+                && of_child.supplied_state.is_none()
+            {
+                self.supplied.left_bridges.insert((parent, child));
             }
         }
         Ok(())
     }
 
+    /// Seeks again the parents that earlier participations went on without. Their verdicts still stand, and the
+    /// state at our join may follow from their states. Peers that denied a parent to a server which was out now serve it.
+    pub(crate) fn take_up_left_bridges(&mut self) -> Result<()> {
+        if self.supplied.left_bridges.is_empty() {
+            return Ok(());
+        }
+        self.bridges.0.append(&mut self.supplied.left_bridges);
+        self.resume_seeking_holes()
+    }
+
     /// `child` leaves the graph, so its parents are of no more use.
     pub(crate) fn forget_bridge(&mut self, child: &Event) {
+        if self.supplied.left_bridges.iter().any(|&(_, it)| it == child.index) {
+            self.supplied.left_bridges.retain(|&(_, it)| it != child.index);
+        }
         for parent in self.bridged_by(child) {
             self.bridges.0.remove(&(parent, child.index));
             if !self.is_bridged(parent) {
@@ -230,6 +247,14 @@ impl Engine {
         let differs = !self.is_same_state(derived, result.before)?;
         if differs {
             self.note_correction();
+        }
+        // The states that were told since then lack whatever we had wrongly rejected.
+        if differs && meta.log_index < Some(self.log.floor()) {
+            for told in self.supplied.at().clone() {
+                if !self.supplied.is_earlier(told) {
+                    self.supplied.check(told, &self.identity.server_name);
+                }
+            }
         }
         if differs || self.has_better_grounds(&event, derived)? {
             self.reauthorize_from_supplied(bridge)?;

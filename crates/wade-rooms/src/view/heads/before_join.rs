@@ -47,8 +47,8 @@ impl View {
                 Descent::Yes => {}
                 Descent::No => heads.push(tip.index),
                 // In a busy room the heads are soon too far from our join for one walk.
-                Descent::Unknown if any_descends(self, join, &tip)? == Descent::Yes => {}
-                Descent::Unknown => match self.effect_of_merging(&tip)? {
+                _ if any_descends(self, join, &tip)? == Descent::Yes => {}
+                Descent::Missing | Descent::TooLong => match self.effect_of_merging(&tip)? {
                     Effect::Nothing => {}
                     Effect::MayBringBackThePast => doubtful.push(tip),
                     Effect::BringsAChange => heads.push(tip.index),

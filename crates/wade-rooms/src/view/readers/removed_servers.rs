@@ -46,7 +46,7 @@ impl View {
             for join in self.joins_between(change.old, now)? {
                 let is_later = match ancestry::descends(self, event, &join)? {
                     // The log has parents first.
-                    Descent::Unknown => {
+                    Descent::Missing | Descent::TooLong => {
                         self.meta(event.index)?.log_index < self.meta(join.index)?.log_index
                     }
                     descent => descent == Descent::No,

@@ -61,7 +61,8 @@ impl View {
         Ok(ancestry::plausibly_descends(self, message, &first)? == Descent::Yes)
     }
 
-    /// Whether `message` is seen to follow a removal that ends `join` and closes the message. A user can seem to have
+    /// Whether `message` is seen to follow a removal that ends `join` and closes the message, or that lies too far
+    /// back to tell. A user can seem to have
     /// stayed all the same, since a join that crossed the removal cites the one before it.
     pub(super) fn is_closed_by_a_removal(
         &self,
@@ -75,7 +76,10 @@ impl View {
         Ok(visibility < HistoryVisibility::Shared
             && !visibility.shows_to(member.membership)
             && !cites(self, join, member)?
-            && self.is_seen_to_follow(message, member)?)
+            && match ancestry::descends(self, message, &self.event(member.event)?.pdu)? {
+                Descent::Yes | Descent::TooLong => true,
+                Descent::No | Descent::Missing => false,
+            })
     }
 
     /// A user's joins after the member event `then`, going by the one that they have `now`.
