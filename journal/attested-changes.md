@@ -39,7 +39,7 @@ The member whom a ban names can cite it, leave and join again, and our state acc
 
 ## What we saw
 
-Both seeds pass. Seed 8 had failed on only 1 of 8 schedules of an optimized build, so the tests say more of it than the seed does.
+Seed 62000170 had failed on 8 schedules of 8, and seed 8 on 1. Both now pass on all 8. For seed 8 that says little, so the tests must.
 
 Both tests of a dispute and two of the three end-to-end tests failed before the change. The third shows that a member gains nothing, and passed before too.
 

@@ -16,7 +16,7 @@ For wade-resync, wade-delivery and wade-federation it has the constants that cut
 | `MAX_EVENTS` of a large answer | an error | yes |
 | a server that we never counted into a closed room | it is [shown the event that first kept it out](bugs/a-join-that-lost-long-ago-was-not-told-of.md) | if we saw that event come |
 | `LONGEST_FORK`, for a live message without a state | it is taken to follow the setting | no |
-| `MOST_READ` of a walk, 1,024 or 4,096 | "unknown", which most callers take for yes or no | no |
+| `MOST_READ` of a walk, 1,024 or 4,096 | `TooLong`, apart from `Missing`. It opens nothing: a removal that is too far back closes a message. But a message whose reader's join is that far behind a lost parent is withheld, and some callers take it for "no" | no |
 | the states against which heads are tested together | there is no bound now but `CROWD`. Each head could already cost a resolution, so this at most doubles their number. | yes |
 | `REACH` of `senders_who_were_out`, 32 knocks and leaves in a row | messages stay hidden. We took it out and put it back: no story that we tried reached it, and without it a member's knocks would cost the writer their square for each hidden message. | no |
 | `ALWAYS_TRIED`, 32 auth events | the rest [are tried too](bugs/many-member-events-hid-a-message.md), unless they have failed against the same state | yes |

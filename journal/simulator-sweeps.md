@@ -382,4 +382,5 @@ All ran on the profile of `cargo test`, with the audit that reads the interim fl
 For seed 8 we thought of withholding messages from a server whose members a disputing witness has as banned. We did not build it then. A liar's dispute lasts for good in about one seed in 22,
 and could then keep messages from an honest server.
 
-That limit, `Disputed`, is wide: it asks only that the server with the flag was once lied to. It should ask that the liar still differs.
+That limit, `Disputed`, was wide: it asked only that the server with the flag was once lied to. It now asks for an open dispute that no history can end.
+That at once showed [a flag that never ended](bugs/an-unproven-auth-event-kept-the-state-flagged.md).

@@ -36,7 +36,7 @@ A reader who wrote none of the code checked each reason. Three did not hold as f
 
 | | what is left |
 |---|---|
-| Walks that end at a bound | `Descent::Unknown` is not split. `MAX_REPLAYED`, `ASKED_FOR_AN_ACL`, `MOST_FETCHED`, `FEWEST_ASKED` and three uses of `MOST_DERIVED` [still decide](beyond-the-bounds.md). |
+| Walks that end at a bound | `Descent::TooLong` opens nothing, but still reaches its callers. `MAX_REPLAYED`, `ASKED_FOR_AN_ACL`, `MOST_FETCHED`, `FEWEST_ASKED` and three uses of `MOST_DERIVED` [still decide](beyond-the-bounds.md). |
 | Guessed states | They are gone after our join. Beside it they remain, and settle by a timer. |
 | A redaction of state | It can still apply on some servers only, where a gap hides whether a removal crossed it. |
 | A witness's list of servers | It is asked for once, just after the join. |

@@ -123,6 +123,17 @@ impl Disk {
         Ok(states)
     }
 
+    /// The open disputes, each as the event before which a state was told, and the witness that differs there.
+    pub(crate) fn disputes(&self, room: &str) -> Result<Vec<(Id, String)>> {
+        let Some(copy) = self.room_at(room, Duration::MAX)? else { return Ok(Vec::new()) };
+        let disputes: Option<wade_rooms::Disputes> =
+            copy.store.room_field(copy.room.number, "disputes")?;
+        let name = |(event, witness, _): (_, &ruma::OwnedServerName, _)| {
+            Ok((Id::of(copy.event(event)?.id().as_str()), witness.to_string()))
+        };
+        disputes.unwrap_or_default().iter().map(name).collect()
+    }
+
     fn room_at(&self, id: &str, at: Duration) -> Result<Option<RoomCopy>> {
         let store = self.copy_at(at)?;
         Ok(store.rooms()?.into_iter().find(|it| it.id == id).map(|room| RoomCopy { store, room }))

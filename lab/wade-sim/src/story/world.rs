@@ -91,7 +91,8 @@ impl World {
         let thresholds = Thresholds { relay_above, push_to_all_up_to, chunks_above };
         tracing::info!("{thresholds:?} {twists:?}");
         // No notary could be sure to outlive the others.
-        let trusts_witnesses = twists.contains(&Twist::Deaths);
+        let trusts_witnesses =
+            twists.contains(&Twist::Deaths) && !twists.contains(&Twist::LostKeys);
         let server = |host, manner| {
             tracing::info!("s{host} is {manner:?}");
             Server::new(host, manner, thresholds, trusts_witnesses, &network, folder)

@@ -8,14 +8,14 @@ use anyhow::{Context, Result, bail};
 use wade_lab_check::{NamedState, Verdict, history::Id};
 
 use super::{
-    limits::{Limit, is_deceived},
+    limits::Limit,
     members::{agree, with_keyless},
-    record::Record,
+    record::{Fate, Record},
 };
 use crate::{
     kernel::now,
     network::Host,
-    server::Manner,
+    server::{Manner, Server},
     story::{people::Person, world::World},
 };
 
@@ -37,8 +37,10 @@ pub(super) async fn check(
         } else if client.is_flagged(&world.path("state")).await? {
             if has_set_aside_a_change(record, server.host, state)? {
                 Limit::Contested.count(world);
-            } else if is_deceived(world, server, now()) {
+            } else if is_disputed_for_good(world, record, server)? {
                 Limit::Disputed.count(world);
+            } else if lacks_a_dead_servers_key(world, record, server)? {
+                Limit::LostKey.count(world);
             } else {
                 bail!("converge: {} still flags the state after an hour", server.name);
             }
@@ -54,6 +56,31 @@ pub(super) async fn check(
         world.count("unflagged states compared");
     }
     Ok(flagged)
+}
+
+/// Whether `server` has a dispute that no history can end: its liar still differs, or the way back is lost.
+fn is_disputed_for_good(world: &World, record: &Record, server: &Server) -> Result<bool> {
+    let liars = Vec::from_iter(world.servers.iter().filter(|peer| {
+        peer.liar.as_ref().is_some_and(|liar| liar.has_deceived(&server.name, now()))
+    }));
+    let lasts = |(event, witness): &(Id, String)| {
+        liars.iter().any(|liar| liar.name == *witness) || record[*event].fate != Fate::Sound
+    };
+    Ok(!liars.is_empty() && server.disk().disputes(&world.room)?.iter().any(lasts))
+}
+
+/// Whether a server that has used power is dead, and `server` never had its key from it (ruling 32).
+fn lacks_a_dead_servers_key(world: &World, record: &Record, server: &Server) -> Result<bool> {
+    for dead in world.servers.iter().filter(|it| it.is_destroyed()) {
+        let mut its =
+            record.entries().map(|it| &it.pdu).filter(|it| it.origin() == Some(dead.host));
+        if its.any(|it| it.state_key.as_ref().is_some_and(|key| *key != it.sender))
+            && !server.disk().has_key_of(&dead.name)?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Whether `host` has stored an event of a server that is out by its `state`, and all its events resolve to another.

@@ -42,7 +42,7 @@ pub(super) enum Limit {
     LostJoin,
     /// A server flags its state, since an event from outside the room would change it.
     Contested,
-    /// A server flags its state, and a peer has lied to it.
+    /// A server flags its state, since a liar still disputes it, or a lie lies behind a lost event.
     Disputed,
 }
 
@@ -207,8 +207,8 @@ pub(super) fn has_hidden_a_removal(
         && record.has_user(&truth, liar, &["join"]))
 }
 
-/// Whether `message` has a destroyed ancestor, and no surviving events lead from it to the join by which `host` last
-/// entered the room. It may then be from before that join.
+/// Whether `message` has a destroyed ancestor which may follow the join by which `host` last entered the room, and no
+/// surviving events lead from it to that join. It may then be from before the join.
 pub(super) fn may_precede_entry(record: &Record, host: Host, message: &Pdu) -> Result<bool> {
     let mut entry = None;
     for Entry { pdu, verdict, .. } in record.entries() {
@@ -220,10 +220,14 @@ pub(super) fn may_precede_entry(record: &Record, host: Host, message: &Pdu) -> R
         }
     }
     let known = record.surviving_ancestry(message);
-    let is_orphan = |id: &Id| record[*id].pdu.prev_events.iter().any(|&it| record.is_destroyed(it));
-    Ok(message.kind == MESSAGE
-        && known.iter().any(is_orphan)
-        && entry.is_some_and(|entry| !known.contains(&entry)))
+    let Some(entry) = entry.filter(|it| message.kind == MESSAGE && !known.contains(it)) else {
+        return Ok(false);
+    };
+    let parents_of =
+        |events: BTreeSet<Id>| events.into_iter().flat_map(|it| record[it].pdu.prev_events.clone());
+    // A parent that the join is seen to follow cannot follow the join.
+    let earlier = BTreeSet::from_iter(parents_of(record.surviving_ancestry(&record[entry].pdu)));
+    Ok(parents_of(known).any(|it| record.is_destroyed(it) && !earlier.contains(&it)))
 }
 
 /// Whether the sender of `message` was out by the events that a server `held` just before it came, though no exit of
@@ -239,7 +243,7 @@ pub(super) fn had_join_lost(record: &Record, held: &Events, message: &Pdu) -> Re
         && !held.stored.iter().filter(is_news).any(|pdu| sender.is_made(&["leave", "ban"], pdu)))
 }
 
-pub(super) fn is_deceived(world: &World, server: &Server, by: Duration) -> bool {
+fn is_deceived(world: &World, server: &Server, by: Duration) -> bool {
     world.servers.iter().flat_map(|it| &it.liar).any(|liar| liar.has_deceived(&server.name, by))
 }
 

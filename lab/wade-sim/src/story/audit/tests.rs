@@ -532,6 +532,9 @@ fn a_message_behind_a_destroyed_parent_is_owed_to_a_server_whose_join_it_is_seen
 
     assert!(may_precede_entry(&room.record(), 2, &message).unwrap());
     assert!(!may_precede_entry(&room.record(), 1, &message).unwrap());
+    let beside = room.message(&message, &join);
+    room.member("@kim:s3", "@kim:s3", "join", &[&message], &[&rules]);
+    assert!(!may_precede_entry(&room.record(), 3, &beside).unwrap());
 }
 
 #[test]

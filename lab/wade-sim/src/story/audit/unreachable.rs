@@ -17,7 +17,10 @@ use crate::{
     network::{Host, name_of},
     pdu::home_of,
     server::Manner,
-    story::world::{ANSWERS, World},
+    story::{
+        Twist,
+        world::{ANSWERS, World},
+    },
 };
 
 /// `record` is as it would be if all of them could spread.
@@ -75,7 +78,7 @@ pub(super) async fn heads_offered(
     Ok(Some(items(&template["prev_events"]).iter().map(|id| Id::of(&text(id))).collect()))
 }
 
-/// The events of dead servers that some member lacks, if neither it nor its witnesses have the key.
+/// The events of dead servers that some member lacks, if neither it nor any witness whom it trusts has the key.
 fn keyless(world: &World, record: &Record) -> Result<Vec<Id>> {
     let mut keyless = Vec::new();
     for dead in world.servers.iter().filter(|it| it.is_destroyed()) {
@@ -86,11 +89,13 @@ fn keyless(world: &World, record: &Record) -> Result<Vec<Id>> {
             let has_key = server.disk().has_key_of(&dead.name)?;
             if has_key { &mut with_key } else { &mut without }.push(server.host);
         }
-        if with_key.iter().any(|&host| has_moderator(record, &state, host)) {
-            continue;
+        if !world.has(Twist::LostKeys) {
+            if with_key.iter().any(|&host| has_moderator(record, &state, host)) {
+                continue;
+            }
+            let resident = |host| world.network.last_resident_of(host);
+            without.retain(|&host| resident(host).is_none_or(|it| !with_key.contains(&it)));
         }
-        let resident = |host| world.network.last_resident_of(host);
-        without.retain(|&host| resident(host).is_none_or(|it| !with_key.contains(&it)));
         let is_lacked =
             |it: &&Entry| without.iter().any(|host| it.holders.get(host) != Some(&Holding::Stored));
         let theirs = record.entries().filter(|it| it.pdu.origin() == Some(dead.host));
