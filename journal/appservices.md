@@ -57,3 +57,17 @@ A bridge that throws on one event answers 500, and so does one whose database is
 The first two were not built. The pause grows by 20 ms with each failure in a row, so that an outage does not copy its whole backlog into memory. A hundred bad events in a row thus cost 100 s.
 An outage may begin with a bad item, so the first two are tried before each later one and while all is quiet, and all in order after a ping or [a long pause](bugs/an-event-overtook-others-during-a-retry.md). Which items are to blame is saved.
 One item can overtake the others if the bridge comes back between two requests, or unannounced from an outage that began with two bad events.
+
+### News after bad events
+
+With more than two suspects, a new event that the bridge took would overtake the third. So all are tried first. Whichever is being tried when a bridge comes back overtakes those before it, so such a round
+followed a pause of a hundred times its length. After three bad events, on which a real bridge spent some 180 ms each, the next good one waited 36 s. It had waited 0.8 s.
+
+| | |
+|---|---|
+| No pause | In a busy room the rounds would follow each other all through an outage, and nearly every recovery would fall into one. |
+| Probe with a made-up event | A bridge whose database is away takes whatever it ignores. |
+| Send all suspects in one transaction | One bad item fails it, so it tells nothing. |
+| **The first round at once, and then pauses of 3, 15, 63 and 100 times its length** | Built. An outage gets about three rounds more, all near its start. |
+
+Only the last was built. Bad events that come together count as one round.

@@ -59,6 +59,8 @@ const RETRY_SUSPECTS_AFTER: Duration = Duration::from_secs(10);
 const SUSPECTS_TRIED_FIRST: usize = 2;
 /// For the same reason, a round through all suspects follows a pause of this many times its length.
 const PAUSE_PER_ROUND: u32 = 100;
+/// But bad items are commoner than outages, so news has its first round at once. The pause grows by this factor.
+const PAUSE_GROWTH: u32 = 4;
 /// Likewise a round through those that are tried first, while there is nothing else to send.
 const PAUSE_PER_SHORT_ROUND: u32 = 10;
 
@@ -91,6 +93,8 @@ pub(crate) struct Feed {
     suspects_due: Instant,
     /// When the last of them was tried.
     round_ended: Instant,
+    /// How many rounds through them have been made for the sake of news.
+    rounds_for_news: u32,
     /// How long an attempt at one of them takes.
     attempt_takes: Duration,
     outsiders_queries: Arc<RateLimiter<Payer>>,
@@ -113,6 +117,7 @@ impl Feed {
             suspects: Vec::new(),
             suspects_due: Instant::now(),
             round_ended: Instant::now(),
+            rounds_for_news: 0,
             attempt_takes: Duration::ZERO,
             outsiders_queries,
         }
@@ -155,8 +160,9 @@ impl Feed {
                     self.store.changes().head_after(head).await;
                     if holds_news {
                         let others = self.suspects.len() as u32 - 1;
-                        sleep_until(last_round + pause_before_round(others, self.attempt_takes))
-                            .await;
+                        let times = pause_per_round_after(self.rounds_for_news);
+                        let pause = pause_before_round(others, self.attempt_takes, times);
+                        sleep_until(last_round + pause).await;
                     }
                 };
                 tokio::select! {
@@ -172,10 +178,12 @@ impl Feed {
                 let started = Instant::now();
                 let at_least = if short_round_due <= started { SUSPECTS_TRIED_FIRST } else { 1 };
                 let goes_on = |tried: usize, took: Duration| {
-                    let is_due = || paused >= pause_before_round(others, took / tried as u32);
+                    let each = took / tried as u32;
+                    let is_due = || paused >= pause_before_round(others, each, PAUSE_PER_ROUND);
                     has_pinged || is_round_due || tried != at_least || is_due()
                 };
                 let cleared = self.try_suspects(goes_on).await?;
+                self.rounds_for_news += u32::from(is_round_due);
                 if at_least > 1 {
                     short_round_due = Instant::now() + PAUSE_PER_SHORT_ROUND * started.elapsed();
                 }
@@ -285,6 +293,9 @@ impl Feed {
                 self.store.commit(batch).await?;
             }
             Rejection::InternalError => {
+                if self.suspects.is_empty() {
+                    self.rounds_for_news = 0;
+                }
                 self.suspects.push(item);
                 self.round_ended = Instant::now();
                 sleep(self.pause_for_suspects()).await;
@@ -408,8 +419,13 @@ impl Feed {
 }
 
 /// For a first suspect and some `others`, where an attempt at one takes `each`.
-fn pause_before_round(others: u32, each: Duration) -> Duration {
-    RETRY_EVERY.min(others * PAUSE_PER_ROUND * each)
+fn pause_before_round(others: u32, each: Duration, times: u32) -> Duration {
+    RETRY_EVERY.min(others * times * each)
+}
+
+/// How many times the length of a round news waits, once so many `rounds` have been made for it in vain.
+fn pause_per_round_after(rounds: u32) -> u32 {
+    PAUSE_PER_ROUND.min(PAUSE_GROWTH.saturating_pow(rounds) - 1)
 }
 
 /// A bridge ignores a transaction whose ID it has seen, and may have seen those of Synapse, or of

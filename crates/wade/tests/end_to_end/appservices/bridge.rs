@@ -5,6 +5,7 @@ use std::{
     fs,
     path::PathBuf,
     sync::{Arc, Mutex},
+    time::Duration,
 };
 
 use axum::{
@@ -44,6 +45,8 @@ struct Record {
     cannot_parse: Option<&'static str>,
     /// A transaction that has this text causes an internal error.
     throws_on: Option<&'static str>,
+    /// How long it takes to answer with one.
+    throws_after: Duration,
     /// The internal errors end as a transaction comes that has this text.
     recovers_at: Option<&'static str>,
     /// By their IDs, in the order in which they first came.
@@ -125,6 +128,10 @@ impl Bridge {
         self.record.lock().unwrap().throws_on = text;
     }
 
+    pub(crate) fn throw_only_after(&self, time: Duration) {
+        self.record.lock().unwrap().throws_after = time;
+    }
+
     pub(crate) fn recover_at(&self, text: &'static str) {
         self.record.lock().unwrap().recovers_at = Some(text);
     }
@@ -181,15 +188,21 @@ impl Bridge {
 fn routes(record: Arc<Mutex<Record>>, homeserver: Client) -> Router {
     let guard = record.clone();
     let transaction = async move |Path(id), headers: HeaderMap, Json(body): Json<Value>| {
-        let mut record = record.lock().unwrap();
-        // The token may have changed while the body was read.
-        if !record.admits(&headers) {
-            return StatusCode::FORBIDDEN.into_response();
-        } else if record.is_unrouted {
-            record.failures += 1;
-            return StatusCode::OK.into_response();
+        let (status, throws_after) = {
+            let mut record = record.lock().unwrap();
+            // The token may have changed while the body was read.
+            if !record.admits(&headers) {
+                return StatusCode::FORBIDDEN.into_response();
+            } else if record.is_unrouted {
+                record.failures += 1;
+                return StatusCode::OK.into_response();
+            }
+            (record.take(id, body), record.throws_after)
+        };
+        if status == StatusCode::INTERNAL_SERVER_ERROR {
+            tokio::time::sleep(throws_after).await;
         }
-        (record.take(id, body), Json(json!({}))).into_response()
+        (status, Json(json!({}))).into_response()
     };
     let creating = |path: &'static str, body: fn(&str) -> Value| {
         let homeserver = homeserver.clone();
