@@ -21,7 +21,7 @@ use wade_store::{Batch, Store, StreamPosition, receipts::Receipt};
 
 use self::{
     reserve::Reserve,
-    unconfirmed::{Unconfirmed, is_no_member},
+    unconfirmed::{Unconfirmed, is_withheld},
 };
 use crate::sharing::{Sharing, is_remote_member, require_own_user};
 
@@ -74,7 +74,7 @@ impl Receipts {
     }
 
     /// Those of `receipts` that may be given out with their rooms as they were at `position`: not
-    /// those of users who were invented while a state was partial, if it was full by then. This blocks.
+    /// those of users who may have been invented while a state was partial. This blocks.
     pub fn without_invented(
         &self,
         receipts: Vec<Receipt>,
@@ -86,10 +86,10 @@ impl Receipts {
             let room = self.unconfirmed.may_be_in(id).then(|| self.sharing.room(id)).flatten();
             let view = room.map(|room| room.view());
             let mark = view.as_ref().map(|view| view.mark(position)).transpose()?.flatten();
-            let full = view.zip(mark.map(|mark| mark.state).filter(|state| !state.is_partial()));
+            let then = view.zip(mark.map(|mark| mark.state));
             for receipt in of_room {
-                match &full {
-                    Some((view, state)) if is_no_member(view, *state, &receipt.user_id)? => {}
+                match &then {
+                    Some((view, state)) if is_withheld(view, *state, &receipt.user_id)? => {}
                     _ => kept.push(receipt.clone()),
                 }
             }

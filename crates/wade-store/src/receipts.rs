@@ -77,6 +77,17 @@ impl Batch {
         self.push("DELETE FROM receipts WHERE user_id = ?1 AND room_id = ?2", params![user, room]);
     }
 
+    /// Has clients given a public `receipt` again, unless it has been written since `position`.
+    pub fn repeat_receipt(&mut self, receipt: &Receipt, position: StreamPosition) {
+        let (room, user) = (&*receipt.room_id, &*receipt.user_id);
+        self.push_at_position(
+            "UPDATE receipts SET position = ?5
+             WHERE user_id = ?1 AND room_id = ?2 AND is_private = 0 AND thread = ?3 AND position <= ?4",
+            params![user, room, receipt.thread.as_deref().unwrap_or_default(), position],
+        );
+        self.touch(room, Kind::Receipts);
+    }
+
     /// A receipt never moves backwards. Given `max_threads`, the user keeps at most that many threads'
     /// receipts that have no place in the room's log, and loses the oldest.
     pub fn set_receipt(&mut self, receipt: &Receipt, max_threads: Option<u32>) {

@@ -1,8 +1,8 @@
 //! Receipts of users whom a partial state omits, and whom their server may have invented.
 //!
-//! They are shown, since most are true. But they count against the room's share of the disk, and those whom
-//! the full state lacks lose their receipts. To delete those takes a while, so they are also left out
-//! of whatever is read.
+//! No sync can take a receipt back, so they wait for full state, unless they are the resident's, whose word that
+//! state is. They count against the room's share of the disk meanwhile. Those whom the full state lacks lose
+//! their receipts, which takes a while, so they are also left out of whatever is read. The rest are given again.
 
 use std::{
     collections::HashMap,
@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use ruma::{OwnedRoomId, RoomId, UserId};
 use wade_graph::{Membership, RoomState, Slot};
 use wade_rooms::{Room, View};
-use wade_store::{Batch, Store, StreamPosition, receipts::Receipt};
+use wade_store::{Batch, Store, StreamPosition};
 use wade_tasks::spawn_worker;
 
 use super::PER_COMMIT;
@@ -80,10 +80,11 @@ impl Unconfirmed {
     }
 
     async fn sift(&self, room: &Room) -> wade_rooms::Result<()> {
-        let mut next = Some(StreamPosition::default());
+        let (mut next, end) =
+            (Some(StreamPosition::default()), self.store.changes().head().position);
         while let Some(after) = next {
             let batch;
-            (batch, next) = room.read(move |view| sift_page(view, after)).await?;
+            (batch, next) = room.read(move |view| sift_page(view, after, end)).await?;
             if !batch.is_empty() {
                 self.store.commit(batch).await?;
             }
@@ -93,17 +94,20 @@ impl Unconfirmed {
 }
 
 /// A room's receipts may be more than fit in memory. Also gives
-/// where the next page begins.
+/// where the next page begins. Those that are given again come after `end`.
 fn sift_page(
     view: &View,
     after: StreamPosition,
+    end: StreamPosition,
 ) -> wade_rooms::Result<(Batch, Option<StreamPosition>)> {
     let (page, next) =
         view.store().page_of_public_receipts([view.id()], after, PER_COMMIT as u32)?;
-    let mut batch = Batch::default();
-    for Receipt { user_id, .. } in page {
-        if is_no_member(view, view.status().state, &user_id)? {
-            batch.remove_receipts(&user_id, view.id());
+    let (mut batch, next) = (Batch::default(), next.filter(|&next| next < end));
+    for receipt in page {
+        if is_no_member(view, view.status().state, &receipt.user_id)? {
+            batch.remove_receipts(&receipt.user_id, view.id());
+        } else if !is_vouched_for(view, &receipt.user_id) {
+            batch.repeat_receipt(&receipt, end);
         }
     }
     if next.is_none() {
@@ -112,12 +116,22 @@ fn sift_page(
     Ok((batch, next))
 }
 
-/// Whether `user` is another server's, and `state` lacks or bans them.
-pub(super) fn is_no_member(
+/// Whether the receipts of `user` are kept from a client that is given `state`.
+pub(super) fn is_withheld(
     view: &View,
     state: RoomState,
     user: &UserId,
 ) -> wade_rooms::Result<bool> {
+    Ok(!(state.is_partial() && is_vouched_for(view, user)) && is_no_member(view, state, user)?)
+}
+
+fn is_vouched_for(view: &View, user: &UserId) -> bool {
+    let status = view.status();
+    status.via.first().into_iter().chain([&status.us]).any(|it| it == user.server_name())
+}
+
+/// Whether `user` is another server's, and `state` lacks or bans them.
+fn is_no_member(view: &View, state: RoomState, user: &UserId) -> wade_rooms::Result<bool> {
     let entry = state.known().get(view, Slot::member(user))?;
     Ok(user.server_name() != view.status().us
         && entry.is_none_or(|it| it.membership == Some(Membership::Ban)))

@@ -420,9 +420,9 @@ async fn after_an_outage_it_is_sent_the_beginning_of_a_room_that_was_made_with_i
 async fn after_an_outage_it_is_sent_any_number_of_receipts() {
     let scene = Scene::new("receive_ephemeral: true").await;
     let Scene { world, server, bridge, bot, .. } = &scene;
-    let ((hub, gate), peer) = tokio::join!(world.gated_wade(), Puppet::new(world));
-    let (olive, room) = public_room(&hub).await;
-    peer.join(&room, hub.name()).await;
+    let (hub, gate) = world.gated_wade().await;
+    // Under partial state any user of the resident may have a receipt.
+    let ((olive, room), peer) = (public_room(&hub).await, Puppet::in_place_of(world, &hub));
     gate.hold("/state");
     bot.post(&format!("/join/{room}?via={}", hub.name()), json!({})).await.ok();
     bridge.set_failing(true);

@@ -11,13 +11,13 @@ const PER_SYNC: usize = wade_limits::reading::RECEIPTS_PER_ROOM as usize;
 /// Ada has joined a room and spoken. Her server's state is partial, and omits the peer's user.
 struct Partial {
     home: Server,
-    _hub: Server,
+    hub: Server,
     gate: Gate,
     peer: Puppet,
     ada: User,
     room: String,
     said: String,
-    _world: World,
+    world: World,
 }
 
 impl Partial {
@@ -30,18 +30,38 @@ impl Partial {
     }
 
     async fn with_other_peers(world: World, others: &[&Puppet]) -> Self {
+        Self::after(world, others, async |_, _| {}).await
+    }
+
+    /// A join's answer has the heroes of a room without a name, and the senders of its last events.
+    async fn long_after_the_peers_join() -> Self {
+        let bury = async |bob: &User, room: &str| {
+            bob.set_state(room, "m.room.name", json!({ "name": "Workshop" })).await;
+            for _ in 0..150 {
+                bob.say(room, "More").await;
+            }
+        };
+        Self::after(World::new(), &[], bury).await
+    }
+
+    async fn after(
+        world: World,
+        others: &[&Puppet],
+        before_her_join: impl AsyncFnOnce(&User, &str),
+    ) -> Self {
         let (home, (hub, gate), peer) =
             tokio::join!(world.wade(), world.gated_wade(), Puppet::new(&world));
-        let (ada, room) =
-            (home.user("ada").await, hub.user("bob").await.create_public_room().await);
+        let (ada, bob) = tokio::join!(home.user("ada"), hub.user("bob"));
+        let room = bob.create_public_room().await;
         peer.join(&room, hub.name()).await;
         for other in others {
             other.join(&room, hub.name()).await;
         }
+        before_her_join(&bob, &room).await;
         gate.hold("/state_ids/");
         ada.join(&room, hub.name()).await;
         let said = ada.say(&room, "Hello").await;
-        Self { home, _hub: hub, gate, peer, ada, room, said, _world: world }
+        Self { home, hub, gate, peer, ada, room, said, world }
     }
 
     /// The content of an EDU in which these users of the peer have read Ada's message.
@@ -184,10 +204,11 @@ async fn a_receipt_with_a_malformed_event_id_is_kept_apart_from_the_others() {
 }
 
 /// How many of the receipts in one EDU of `count` clients are given in so many `syncs`: a running one,
-/// a new one, and one with sliding sync. The room has partial state, in which any user of a member may
+/// a new one, and one with sliding sync. The room has partial state, in which any user of the resident may
 /// have one.
 async fn receipts_shown_of(count: usize, syncs: usize) -> [usize; 3] {
-    let Partial { home, peer, ada, room, said, .. } = &Partial::new().await;
+    let Partial { world, home, hub, ada, room, said, .. } = &Partial::new().await;
+    let peer = &Puppet::in_place_of(world, hub);
     let since = ada.sync(None).await["next_batch"].as_str().unwrap().to_owned();
 
     let receipt = json!({ "event_ids": [said], "data": { "ts": 1 } });
@@ -264,15 +285,33 @@ async fn receipts_of_invented_users_are_gone_once_the_state_is_full() {
 
 /// No sync can take a receipt back from a client that has it.
 #[tokio::test]
-#[should_panic(expected = "known issue: an invented user's receipt is shown")]
-async fn an_invented_users_receipt_is_not_shown_under_partial_state() {
-    let scene = Partial::new().await;
-    let read = scene.read_by(["invented".to_owned()]);
-    send_edu(&scene.peer, &scene.home, "m.receipt", read).await;
+async fn an_omitted_users_receipt_comes_with_the_full_state_and_an_invented_users_never() {
+    for restarts in [false, true] {
+        let mut scene = Partial::long_after_the_peers_join().await;
+        let read = scene.read_by(["invented", "puppet"].map(String::from));
+        send_edu(&scene.peer, &scene.home, "m.receipt", read).await;
+        if restarts {
+            scene.home.crash_and_restart().await;
+        }
+        let Partial { ada, room, gate, .. } = &scene;
+        let shown = |sync: &Value| {
+            let shown = ephemeral(sync, room, "m.receipt").to_string();
+            assert!(!shown.contains("@invented:"), "{shown}");
+            shown.contains("@puppet:")
+        };
+        let first = ada.sync(None).await;
+        assert!(!shown(&first));
 
-    let shown = ephemeral(&scene.ada.sync(None).await, &scene.room, "m.receipt").to_string();
+        gate.release();
 
-    assert!(!shown.contains("@invented:"), "known issue: an invented user's receipt is shown");
+        let mut since = first["next_batch"].as_str().unwrap().to_owned();
+        eventually("the running client has the true receipt", async || {
+            let sync = ada.sync(Some(&since)).await;
+            since = sync["next_batch"].as_str().unwrap().to_owned();
+            shown(&sync).then_some(())
+        })
+        .await;
+    }
 }
 
 /// A trigger refuses the commit that removes the receipt, so that the moment before it lasts.
