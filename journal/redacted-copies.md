@@ -35,6 +35,9 @@ since a state's digest covers only event IDs.
 It also waited for the author inside the gossip stream, so an author that spoiled its own hashes and never answered
 could hold up every hop. Now the stream goes on, and a slow author is not waited for again for half an hour.
 
+An author's refusal was final once the search was an hour old. But nobody is asked while we are out of the room, so after a long ban the first answer counted, from an author that had yet to hear of our return.
+The audit's `rewinds` (seed 110103) left three messages blank, probably so, since there a clock jumped by three hours. The hour now runs from our latest join too.
+
 ## Whether it still stands
 
 Yes. A plain peer has no such defence.

@@ -18,7 +18,7 @@ use tokio::time::{self, Instant};
 use wade_graph::{Body, EventHash, EventIndex, Graph, Prefix, Slot, Verified};
 use wade_keys::{Route, verify::usable};
 use wade_limits::{members, strangers};
-use wade_rooms::{HistorySince, Rooms, View};
+use wade_rooms::{HistorySince, LogIndex, Rooms, View};
 use wade_store::{Batch, Store, parked::Ticket};
 use wade_tasks::{Backoff, spawn_worker};
 
@@ -226,7 +226,10 @@ impl PeerClient {
         unasked: &mut Vec<OwnedServerName>,
         untried: &mut EventIndex,
     ) -> Result<bool> {
-        let (id, is_overdue) = (ticket.event.event_id(), ticket.age() > RETRIES.longest);
+        let id = ticket.event.event_id();
+        // Time that we have spent out of the room does not count, since nobody was asked.
+        let is_overdue = ticket.age() > RETRIES.longest
+            && self.room.read(time_since_our_join).await? > RETRIES.longest;
         let question = Question::Event(id.clone(), Copies::Intact);
         let unless_fine = move |view: &View| -> Result<_> {
             let Some(event) = view.find(&id)? else { return Ok(Err(is_overdue)) };
@@ -302,4 +305,12 @@ fn possible_holders(
         holders.extend(removal.is_some_and(|(it, event)| it.covers(event.index)).then_some(server));
     }
     Ok(holders)
+}
+
+fn time_since_our_join(view: &View) -> Result<Duration> {
+    let start = LogIndex::start_of(view.status().log_end.participation());
+    // One that has expired was long ago.
+    let Some(row) = view.store().log_row(view.number(), start)? else { return Ok(Duration::MAX) };
+    let date = view.event(row.event)?.origin_server_ts().to_system_time();
+    Ok(date.and_then(|it| it.elapsed().ok()).unwrap_or_default())
 }

@@ -112,17 +112,33 @@ async fn a_message_that_could_only_be_had_without_its_content_gets_it_from_its_o
 /// As it does for a server that it counts out, until resolution undoes the kick.
 #[tokio::test]
 async fn a_message_gets_its_content_though_its_own_server_first_withholds_it() {
-    let scene = Scene::new().await;
+    outlasts_a_refusal(&Scene::new().await, async {}).await;
+}
+
+/// As it does until it has heard of our return.
+#[tokio::test]
+async fn a_message_gets_its_content_after_a_long_absence_though_its_own_server_first_withholds_it()
+{
+    let mut scene = Scene::in_world(World::on_sqlite(), 1).await;
+    scene.bob.leave(&scene.room).await;
+    scene.is_stopped_for_a_month().await;
+    scene.home.start().await;
+    outlasts_a_refusal(&scene, async { _ = scene.bob.join(&scene.room, scene.hub.name()).await })
+        .await;
+}
+
+async fn outlasts_a_refusal(scene: &Scene, meanwhile: impl Future<Output = ()>) {
     let (is_withholding, refusals) = (Arc::new(AtomicBool::new(true)), Arc::new(Notify::new()));
     let (withholds, refused) = (is_withholding.clone(), refusals.clone());
     scene.authors_gate.falsify("/v1/event/", move |answer| {
-        if withholds.load(Relaxed) {
+        if withholds.load(Relaxed) && answer["pdus"][0]["content"]["body"] == "Mark my words" {
             answer["pdus"][0]["content"] = json!({});
             refused.notify_one();
         }
     });
     scene.authors_gate.hold("/send/");
     scene.authors_gate.shut_out_nobody();
+    meanwhile.await;
     refusals.notified().await;
 
     is_withholding.store(false, Relaxed);
