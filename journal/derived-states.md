@@ -34,6 +34,8 @@ The state is then a function of the events held. When a parent is given up decid
   The peers are asked about the join itself only after 30 s, which such a room now waits for.
 - **Our last events are handed over first.** Nothing cites our old heads after the new join. A first version joined within two seconds, before repair had made [a Synapse that had purged their parents](bugs/synapse-dropped-messages-after-a-purge.md) fetch them, and those messages were lost to it.
   Now a resident that lacks a head of ours is sent a dummy event, and has a minute to take it. That event states a depth beyond the resident's heads: with its true depth Synapse fetched nothing, since it lay below the purge. To cite the old heads after the join instead would merge a stale state into the new one.
+  That lost them still if another server's event was our head, or if the minute was not enough. Now any head counts. The dummy becomes a tip at the join, and repair offers it until the peer serves it.
+  To put the join off until then would have let a resident that never takes it keep the room cut off.
 - **One user joins again,** since the room still counts the others in.
 - **An older database keeps its told states.** To derive them anew would cut off all that follows a gap which has expired. Its outlived heads are kept behind their bridges as if they were parents of the missing parent.
 

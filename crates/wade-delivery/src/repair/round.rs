@@ -309,11 +309,26 @@ impl Round {
         self.send(&copies).await?;
         let held = self.ask_about_withheld(put_off.clone()).await?;
         put_off.retain(|tip| !held.contains(tip));
+        put_off.extend(self.dummies_not_taken(&copies).await);
         tips.retain(|tip| !put_off.contains(tip));
         if let Some(&(_, past)) = spare.iter().take_while(|it| !put_off.contains(&it.0)).last() {
             spare_until = past;
         }
         Ok(PushedTips { tips, spare_until })
+    }
+
+    /// A dummy of ours among the tips [hands over](wade_rooms::Room::merge_heads_deeper_than) what our users said
+    /// before we joined again. Synapse may acknowledge it and drop it, so it is due until the peer serves it.
+    async fn dummies_not_taken(&self, tips: &[Disclosed]) -> Vec<EventHash> {
+        let ours = tips.iter().filter(|it| is_dummy(it) && it.author() == Some(&self.shared.us));
+        let mut not_taken = Vec::new();
+        for dummy in ours.take(MAX_FETCHED_HEADS) {
+            let question = Question::Event(dummy.id().to_owned(), Copies::Any);
+            if self.source(&self.peer).ask(question).await.is_err() {
+                not_taken.push(dummy.hash());
+            }
+        }
+        not_taken
     }
 
     /// Asks the peer for a few of the `tips` that we withhold for want of their states, and seeks the states

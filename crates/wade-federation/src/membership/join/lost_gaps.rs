@@ -11,7 +11,7 @@ use futures_util::future::join_all;
 use rand::seq::IteratorRandom;
 use ruma::{OwnedEventId, OwnedServerName};
 use tokio::time::{self, Instant};
-use wade_graph::{Event, Graph, Slot};
+use wade_graph::{Event, Slot};
 use wade_keys::Witnesses;
 use wade_resync::{
     failure::Result,
@@ -31,8 +31,9 @@ const WHILE_IT_GROWS: Duration = Duration::from_secs(30);
 const TO_TRACE_HEADS: Duration = Duration::from_secs(2);
 /// At how many of a peer's heads its state is asked for. One may be an event of ours that it has not merged yet.
 const MAX_HEADS: usize = 3;
-/// How long a resident has to take what our users have said, and how often it is asked meanwhile.
-const TO_HAND_OVER: Duration = Duration::from_mins(1);
+/// No event cites more.
+const MAX_OWN_HEADS: usize = 20;
+/// How often a resident is asked whether it has taken what our users have said.
 const BETWEEN_QUESTIONS: Duration = Duration::from_secs(1);
 
 impl Remote {
@@ -111,6 +112,7 @@ impl Remote {
     /// After the new join nothing of ours will cite our present heads, so `resident` must have them first.
     /// Synapse drops a pushed event whose parents it has purged, but keeps one that it has fetched. So
     /// they are followed by a dummy event, as deep as its own heads: it fetches no parents below its purge.
+    /// If it does not take that in time, repair goes on offering it as a tip.
     async fn hand_over_our_events(
         &self,
         resident: &OwnedServerName,
@@ -122,18 +124,9 @@ impl Remote {
         let holds = |id: OwnedEventId| async move {
             peer.ask(Question::Event(id, Copies::Any)).await.is_ok()
         };
-        let list = |view: &View| -> Result<_> {
-            let (status, mut ours) = (view.status(), Vec::new());
-            for &head in &status.heads {
-                let head = view.event(head)?;
-                if head.sender().server_name() == status.us {
-                    ours.push(head.id().to_owned());
-                }
-            }
-            Ok(ours)
-        };
         let mut lacks_any = false;
-        for head in room.read(list).await? {
+        // Another server's event may follow ours.
+        for head in room.read(|view| view.head_ids(MAX_OWN_HEADS)).await? {
             lacks_any = lacks_any || !holds(head).await;
         }
         if !lacks_any {
@@ -145,7 +138,7 @@ impl Remote {
             return Ok(());
         };
         let dummy = room.merge_heads_deeper_than(terms.depth).await?;
-        let deadline = Instant::now() + TO_HAND_OVER;
+        let deadline = Instant::now() + self.rejoin_after / 4;
         while Instant::now() < deadline && !holds(dummy.clone()).await {
             time::sleep(BETWEEN_QUESTIONS).await;
         }

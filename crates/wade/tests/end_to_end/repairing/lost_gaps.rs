@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use crate::{
-    harness::{Gate, Puppet, Server, Speaks, User, World, eventually},
+    harness::{Gate, Puppet, Server, Speaks, User, World, escape, eventually},
     joining::{Pen, converge, pdu, public_room, push},
     security::attacker::invented_id,
 };
@@ -87,6 +87,36 @@ async fn we_join_again_though_the_witness_has_merged_what_we_sent_on_our_old_sta
     gate.stop_holding("/make_join/");
 
     converge(&bob, &ada, &room).await;
+}
+
+/// The witness acknowledges transactions and drops them, as Synapse can after a purge, and never asks for anything.
+#[tokio::test]
+async fn what_we_said_before_we_joined_again_reaches_a_witness_that_dropped_it_until_afterwards() {
+    let world = World::new();
+    let ((mut hub, gate), author) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), Puppet::new(&world));
+    hub.set("federation.repair", false).crash_and_restart().await;
+    let mut newcomer = Server::new(&world);
+    newcomer.set("federation.rejoin_after_s", 4).start().await;
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let pen = Pen::of(&author, &hub, &ada, &room).await;
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    let last = ada.say(&room, "Hello").await;
+    bob.sees(&room, &last).await;
+    gate.invent("/v1/send/", json!({ "pdus": {} }));
+    let said = bob.say(&room, "Anybody there?").await;
+
+    lose_a_message(&author, &pen, &hub, &gate, &last).await;
+    ada.set_topic(&room, "Lathes").await;
+    converge(&bob, &ada, &room).await;
+    let pushes = || gate.requests().iter().filter(|it| it.contains("/v1/send/")).count();
+    let before = pushes();
+    eventually("it has dropped more", async || (pushes() > before + 1).then_some(())).await;
+    gate.invent_nothing();
+
+    let has_it = async || (ada.event(&room, &escape(&said)).await.status == 200).then_some(());
+    eventually("the witness has the message", has_it).await;
 }
 
 #[tokio::test]
