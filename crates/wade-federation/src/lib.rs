@@ -147,6 +147,10 @@ impl Federation {
             spool_folder,
         );
         peer_clients.resume_content_recovery(&rooms).await?;
+        spawn_service(
+            "expired branches",
+            peer_clients.clone().search_expired_branches(rooms.clone()),
+        );
         spawn_service("stripped state", peer_clients.clone().seek_stripped_state(rooms.clone()));
         let (reminders, reminded, sighted) = Reminders::new(identity.server_name.clone());
         let inbox = Inbox::open(

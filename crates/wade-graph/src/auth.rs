@@ -145,6 +145,24 @@ impl AuthEvents {
             .map_err(Unauthorized)
     }
 
+    /// If `join` cites these, and may have lost its authorizer to a redaction: who that would be.
+    /// Anybody can cite a member, so this proves nothing.
+    pub fn stripped_authorizer(&self, version: RoomVersion, join: &Pdu) -> Option<&str> {
+        if !join.is_join_that_can_lose_its_authorizer(version) || !join.lacks_content() {
+            return None;
+        }
+        let is_another = |it: &&Arc<Event>| it.membership().is_some() && it.slot() != join.slot();
+        self.iter().find(is_another)?.state_key()
+    }
+
+    /// `pdu`, which cites these, as it counts once a witness has vouched for what a redaction has stripped.
+    pub fn vouched_form_of(&self, version: RoomVersion, pdu: &Pdu) -> Pdu {
+        match self.stripped_authorizer(version, pdu) {
+            Some(authorizer) => pdu.authorized_by(authorizer),
+            None => pdu.vouched_for(),
+        }
+    }
+
     pub(crate) fn find(&self, kind: &TimelineEventType, state_key: &str) -> Option<&Arc<Event>> {
         self.iter().find(|event| event.kind() == kind && event.state_key() == Some(state_key))
     }
@@ -180,8 +198,8 @@ impl Pdu {
 
     /// The parts of the state that decide whether this event is allowed.
     pub fn auth_slots(&self, version: RoomVersion) -> Result<Vec<Slot>, Unauthorized> {
-        let mut slots =
-            slots_for(version, self.kind(), self.sender(), self.state_key(), self.content())?;
+        let content = self.content_for_the_rules();
+        let mut slots = slots_for(version, self.kind(), self.sender(), self.state_key(), content)?;
         if self.sender() != self.stated_sender() {
             // The state has the sender under its own name, which may also be the target's.
             let own = Slot::new("m.room.member", self.stated_sender());

@@ -2,7 +2,7 @@
 
 use std::{ops::RangeInclusive, path::Path, sync::Arc};
 
-use ruma::ServerName;
+use ruma::{OwnedEventId, RoomId, ServerName};
 use wade_graph::Identity;
 use wade_store::{Batch, Limits, Store, StreamPosition};
 
@@ -106,6 +106,12 @@ impl Synapse {
     pub fn last_position(&self) -> Result<StreamPosition> {
         let last = self.source.number("SELECT MAX(stream_ordering) FROM events")?;
         Ok(StreamPosition(last.max(0) as u64 + SPARE_POSITIONS))
+    }
+
+    /// The events of `room` that it shows redacted.
+    pub fn redacted_events(&self, room: &RoomId) -> Result<Vec<OwnedEventId>> {
+        let redactions = rooms::redactions::in_force(&self.source, room)?;
+        Ok(redactions.into_iter().map(|(_, target)| target).collect())
     }
 
     /// Makes a new store this import's, or checks that it is. True if there is more to copy.

@@ -113,6 +113,11 @@ impl WayIn {
         Self { room: Some(room.clone()), ..Self::outside(route, room.id(), origin) }
     }
 
+    /// Whether its events are the answer to our join, or come from a witness.
+    pub fn is_from_a_witness(&self, view: &wade_rooms::View) -> wade_rooms::Result<bool> {
+        Ok(self.route == Route::JoinAnswer || view.is_witness(&self.origin)?)
+    }
+
     /// For a room that we are not in, which has no ACL and no witnesses that we know of.
     pub fn outside(route: Route, room: &RoomId, origin: &ServerName) -> Self {
         let (room_id, origin) = (room.to_owned(), origin.to_owned());

@@ -14,7 +14,7 @@ use futures_util::{StreamExt, TryFutureExt, stream};
 use ruma::ServerName;
 use serde_json::value::RawValue;
 use tokio::task;
-use wade_graph::{Listed, Unverified, Verified};
+use wade_graph::{Body, EventHash, Listed, Unverified, Verified};
 use wade_keys::{
     WayIn,
     verify::{Awaited, Verifier, parse, usable},
@@ -155,9 +155,11 @@ impl LargeAnswers {
         let mut batches = stream::iter(starts).map(parse_and_verify).buffered(BATCHES_AHEAD);
 
         let (mut state, mut early, mut stored) = (Vec::new(), Vec::new(), 0);
+        let mut stripped = Vec::new();
         while let Some(batch) = batches.next().await {
-            let (new, listed) = batch?;
+            let (new, (listed, blank)) = batch?;
             state.extend(listed);
+            stripped.extend(blank);
             stored += new.iter().map(|event| event.size()).sum::<usize>();
             if stored > ALWAYS_STORED_BYTES {
                 room.check_space_to_fetch()?;
@@ -174,22 +176,32 @@ impl LargeAnswers {
         if !early.is_empty() {
             store(early).await?;
         }
+        let way = way.clone();
+        if !stripped.is_empty() && room.read(move |view| way.is_from_a_witness(view)).await? {
+            for some in stripped.chunks(BATCH) {
+                room.hear_of_stripped_state(some.to_vec()).await?;
+            }
+        }
         Ok(state)
     }
 }
 
-/// The events that the room lacks, and those that are listed as state.
+/// The events that are listed as state, and those that have come without their content.
+type Named = (Vec<Listed>, Vec<EventHash>);
+
+/// Also gives the events that the room lacks.
 fn sort_out(
     view: &View,
     events: impl Iterator<Item = Result<(Listing, Unverified)>>,
-) -> Result<(Vec<Unverified>, Vec<Listed>)> {
-    let (mut new, mut state) = (Vec::with_capacity(BATCH), Vec::new());
+) -> Result<(Vec<Unverified>, Named)> {
+    let (mut new, mut state, mut stripped) = (Vec::with_capacity(BATCH), Vec::new(), Vec::new());
     for event in events {
         let (listing, event) = event?;
         state.extend((listing == Listing::State).then(|| event.listed()).flatten());
+        stripped.extend((event.body() == Body::Redacted).then(|| event.hash()));
         new.extend((!view.has_intact(event.id())?).then_some(event));
     }
-    Ok((new, state))
+    Ok((new, (state, stripped)))
 }
 
 impl Spooled {

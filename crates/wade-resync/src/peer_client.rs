@@ -5,6 +5,7 @@ mod chunks;
 mod claimed_levels;
 mod content_recovery;
 mod credence;
+mod expired_branches;
 mod handover;
 mod heads;
 mod history;

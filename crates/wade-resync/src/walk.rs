@@ -29,11 +29,16 @@ impl Walk {
         Self { oldest: heads.into_iter().map(step).collect(), seen, seen_earlier: BTreeSet::new() }
     }
 
-    /// One that has only `event` to go through.
-    pub fn at(event: &Pdu) -> Self {
-        let mut walk = Self::back_from(vec![event.id().to_owned()]);
-        walk.oldest[0].depth = event.depth();
-        walk
+    /// One that has only `events` to go through, and knows how deep they are.
+    pub fn at<'e>(events: impl IntoIterator<Item = &'e Pdu>) -> Self {
+        let step =
+            |it: &Pdu| Step { id: it.id().to_owned(), depth: it.depth(), parents: Vec::new() };
+        let oldest = Vec::from_iter(events.into_iter().map(step));
+        Self {
+            seen: oldest.iter().map(|it| it.id.clone()).collect(),
+            oldest,
+            seen_earlier: BTreeSet::new(),
+        }
     }
 
     /// One that has the same left to go through, and remembers nothing else.
@@ -48,6 +53,11 @@ impl Walk {
     /// Whether it has reached the room's creation, or the peer has given no more.
     pub fn has_ended(&self) -> bool {
         self.oldest.is_empty()
+    }
+
+    /// Goes no further back from the events that `is_reached`.
+    pub(crate) fn end_at(&mut self, is_reached: impl Fn(&Step) -> bool) {
+        self.oldest.retain(|step| !is_reached(step));
     }
 
     pub(crate) fn advance(&mut self, mut page: Vec<Step>) {

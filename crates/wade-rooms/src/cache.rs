@@ -183,6 +183,11 @@ pub(crate) fn vouched_field(levels: EventIndex) -> String {
     format!("vouched levels {}", levels.0)
 }
 
+/// The name of the saved field that says [who has authorized](wade_graph::Pdu::authorized_by) a redacted `join`.
+pub(crate) fn authorizer_field(join: EventIndex) -> String {
+    format!("authorizer {}", join.0)
+}
+
 #[derive(Clone)]
 pub(crate) struct ReadCache {
     pub(crate) number: RoomNumber,
@@ -245,6 +250,13 @@ impl ReadCache {
             && self.store.room_field(self.number, &vouched_field(event.index))? == Some(true)
         {
             event.pdu = event.vouched_for();
+        }
+        if event.is_join_that_can_lose_its_authorizer(self.version.get())
+            && event.content().get() == r#"{"membership":"join"}"#
+            && let Some(authorizer) =
+                self.store.room_field::<String>(self.number, &authorizer_field(event.index))?
+        {
+            event.pdu = event.authorized_by(&authorizer);
         }
         Ok(Arc::new(event))
     }

@@ -23,6 +23,7 @@ pub(crate) struct Notifier {
     pub(crate) join_confirmations: DirtyRooms,
     pub(crate) rejoins: DirtyRooms,
     pub(crate) stripped_state: DirtyRooms,
+    pub(crate) expired_branches: DirtyRooms,
     pub(crate) sticky_events: DirtyRooms,
 }
 
@@ -73,6 +74,11 @@ impl Notifier {
         }
         if !now.stripped.is_empty() && before.is_none_or(|before| before.stripped.is_empty()) {
             self.stripped_state.mark(room);
+        }
+        if !now.expired_branches.is_empty()
+            && before.is_none_or(|it| it.expired_branches.is_empty())
+        {
+            self.expired_branches.mark(room);
         }
         if now.catching_up.is_some() && before.is_none_or(|before| before.catching_up.is_none()) {
             self.catch_ups.mark(room);

@@ -422,6 +422,11 @@ impl Rooms {
         self.attend(&self.0.news.stripped_state).await
     }
 
+    /// The same for the rooms that have come to list [expired branches](crate::Status::expired_branches).
+    pub async fn awaiting_search_of_branches(&self) -> Vec<Room> {
+        self.attend(&self.0.news.expired_branches).await
+    }
+
     async fn attend(&self, dirty: &DirtyRooms) -> Vec<Room> {
         dirty.take().await.iter().filter_map(|id| self.get(id)).collect()
     }

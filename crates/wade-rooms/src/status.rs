@@ -100,6 +100,11 @@ pub struct Status {
     pub forgone: Arc<BTreeSet<EventHash>>,
     /// The state events that we hold without their content, and that are to be sought whole.
     pub stripped: Arc<BTreeMap<EventIndex, ContentSearch>>,
+    /// The state events that are shown stripped whatever we hold, since a witness's state has them so.
+    pub withheld_state: Arc<BTreeSet<EventIndex>>,
+    /// The newest events of the branches that were too old to follow, each with the server that has given it.
+    /// They are to be [searched](crate::Room::mark_branch_searched) for redactions of state.
+    pub expired_branches: Arc<Vec<(OwnedEventId, OwnedServerName)>>,
     pub(crate) has_doubtful_levels: bool,
     pub claimed_levels: crate::ClaimedLevels,
     /// The state is full, but some witness has yet to be heard on the state at our join. That may lack

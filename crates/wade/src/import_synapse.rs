@@ -21,6 +21,7 @@ use crate::{
 /// In the data folder, which is on a disk that has room for a database.
 const DRY_RUN_FOLDER: &str = "dry-run";
 const NOTES_FILE: &str = "import-notes.tsv";
+const ERASED_AT_ONCE: usize = 256;
 
 #[derive(Args)]
 pub(crate) struct ImportSynapse {
@@ -71,7 +72,9 @@ impl ImportSynapse {
         };
         let outcome = import(&synapse, &storage, ours).and_then(|(store, identity)| {
             if purpose == Purpose::Move {
-                runtime.block_on(index(&store, identity)).context("cannot index the rooms")?;
+                let rooms = runtime.block_on(Rooms::open(store.clone(), identity))?;
+                erase_what_is_shown_though_redacted(&synapse, &rooms, runtime)?;
+                runtime.block_on(index(&store, &rooms)).context("cannot index the rooms")?;
             }
             Ok(Report::read(&store, &notes)?)
         });
@@ -114,10 +117,32 @@ fn import(synapse: &Synapse, storage: &Storage, ours: &Settings) -> Result<(Stor
     Ok((store, identity))
 }
 
+/// An import before `0def56d0` left out the redactions in purged history. To run the command again mends that.
+fn erase_what_is_shown_though_redacted(
+    synapse: &Synapse,
+    rooms: &Rooms,
+    runtime: &Runtime,
+) -> Result<()> {
+    for room in rooms.all() {
+        let (view, mut shown) = (room.view(), Vec::new());
+        for id in synapse.redacted_events(room.id())? {
+            if let Some(event) = view.find(&id)?
+                && !event.lacks_content()
+                && view.shown(event)?.redacted_because.is_none()
+            {
+                shown.push(id);
+            }
+        }
+        for some in shown.chunks(ERASED_AT_ONCE) {
+            runtime.block_on(room.erase_again(some.to_vec()))?;
+        }
+    }
+    Ok(())
+}
+
 /// Otherwise threads, edits and search would be incomplete for the server's first minutes.
-async fn index(store: &Store, identity: Arc<Identity>) -> Result<()> {
-    let (rooms, indexer) =
-        (Rooms::open(store.clone(), identity).await?, Indexer::new(store.clone()));
+async fn index(store: &Store, rooms: &Rooms) -> Result<()> {
+    let indexer = Indexer::new(store.clone());
     tracing::info!("indexing the rooms");
     for room in rooms.all() {
         indexer.finish(&room).await?;

@@ -6,73 +6,151 @@ use std::{
     time::Duration,
 };
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, pending};
 use ruma::{EventId, OwnedEventId};
 use tokio::{
     sync::{Mutex, watch},
     time,
 };
-use wade_graph::Graph;
+use wade_graph::{Graph, Pdu, Verified};
 use wade_resync::{
     failure::Result,
     peer_client::{Copies, Question},
     walk::Walk,
 };
 use wade_rooms::{HeadStatus, LogIndex, View};
+use wade_tasks::Backoff;
 
 use super::round::Round;
 
 const MOST_FETCHED: usize = 8;
 /// To recover an event takes seconds, so it is worth this long to find that there is no need.
 const TIME_TO_TRACE: Duration = Duration::from_millis(1500);
+const BETWEEN_QUESTIONS: Backoff =
+    Backoff::new(Duration::from_millis(300), Duration::from_secs(30));
 
 /// The walk back from our join in the resident's graph. Most peers' old branches lead to the same event
 /// of ours, and a walk for each would fill the resident's link while a user waits.
 #[derive(Default)]
 pub(super) struct WalkFromOurJoin(Mutex<Option<Walk>>);
 
+/// Heads that seem older than our join, and are not its parents.
+#[derive(Default)]
+pub(super) struct OldHeads {
+    all: Vec<Pdu>,
+    /// Those that we have signed and do not hold.
+    lost: Vec<Verified>,
+}
+
+impl OldHeads {
+    pub(super) fn includes(&self, head: &EventId) -> bool {
+        self.all.iter().any(|it| it.id() == head)
+    }
+}
+
+/// Those of `heads` that we hold and that seem older than our join, and those that we lack. Its parents are neither.
+fn sort(view: &View, heads: Vec<OwnedEventId>) -> Result<(Vec<Pdu>, Vec<OwnedEventId>)> {
+    let (parents, mut old, mut lacking) = (parents_of_our_join(view)?, Vec::new(), Vec::new());
+    for head in heads.into_iter().filter(|head| !parents.contains(head)) {
+        match view.head_status(&head)? {
+            HeadStatus::Known => {}
+            HeadStatus::BelowJoin(event) => old.push(event.pdu.clone()),
+            HeadStatus::Lacking => lacking.push(head),
+        }
+    }
+    Ok((old, lacking))
+}
+
 impl Round {
-    /// Those of `heads` that seem older than our join, and are not its parents.
-    pub(super) async fn older_than_our_join(
-        &self,
-        heads: &[OwnedEventId],
-    ) -> Result<Vec<OwnedEventId>> {
-        let (boundary, all) = (self.room.status().join_boundary, heads.to_vec());
-        let sort = move |view: &View| -> Result<_> {
-            let (parents, mut old, mut lacking) =
-                (parents_of_our_join(view)?, Vec::new(), Vec::new());
-            for head in all.into_iter().filter(|head| !parents.contains(head)) {
-                match view.head_status(&head)? {
-                    HeadStatus::Known => {}
-                    HeadStatus::BelowJoin(_) => old.push(head),
-                    HeadStatus::Lacking => lacking.push(head),
-                }
-            }
-            Ok((old, lacking))
-        };
-        let (mut old, lacking) = self.room.read(sort).await?;
-        let peer = self.source(&self.peer);
+    pub(super) async fn older_than_our_join(&self, heads: &[OwnedEventId]) -> Result<OldHeads> {
+        let (boundary, heads) = (self.room.status().join_boundary, heads.to_vec());
+        let (all, lacking) = self.room.read(move |view| sort(view, heads)).await?;
+        let (peer, mut old) = (self.source(&self.peer), OldHeads { all, lost: Vec::new() });
         let fetch = |head| peer.ask(Question::Event(head, Copies::Any));
-        for answer in join_all(lacking.into_iter().take(MOST_FETCHED).map(fetch)).await {
-            let events = answer.iter().flat_map(|answer| &answer.events);
-            old.extend(
-                events.filter(|it| boundary.is_after(it)).map(|it| EventId::to_owned(it.id())),
-            );
+        let answers = join_all(lacking.into_iter().take(MOST_FETCHED).map(fetch)).await;
+        for event in answers.into_iter().flatten().flat_map(|answer| answer.events) {
+            if boundary.is_after(&event) {
+                old.all.push(Pdu::clone(&event));
+                old.lost.extend(Some(event).filter(|it| it.author() == Some(&self.shared.us)));
+            }
         }
         Ok(old)
     }
 
-    /// Gives the room our latest event among those ancestors of `heads` that our join lacks.
-    pub(super) async fn recover_own_event_behind(
+    /// Ends once the room has whatever of ours is at or behind the `old` heads and not behind our join. Most peers
+    /// that name one merely lag, so the peer is asked again meanwhile.
+    pub(super) async fn search_old_branches(
         &self,
-        heads: Vec<OwnedEventId>,
+        OldHeads { all, lost }: OldHeads,
         traced: &WalkFromOurJoin,
     ) -> Result<()> {
-        let (peer, mut branch) = (self.source(&self.peer), Walk::back_from(heads));
+        if all.is_empty() {
+            return Ok(());
+        }
+        let search = async {
+            for head in lost {
+                // Our next event must follow it, however old it seems.
+                if !self.is_behind_our_join(&Walk::at([&*head]), traced).await? {
+                    self.shared
+                        .inbox
+                        .spool
+                        .receive(&self.room, vec![head], &self.peer, None)
+                        .await?;
+                }
+            }
+            self.recover_own_event_behind(Walk::at(&all), traced).await
+        };
+        tokio::select! {
+            outcome = search => outcome,
+            outcome = self.until_it_has_moved_on() => outcome,
+        }
+    }
+
+    /// Ends once the peer has named heads that all count here. They lead to all that it had before.
+    async fn until_it_has_moved_on(&self) -> Result<()> {
+        let mut pause = Duration::ZERO;
+        loop {
+            pause = BETWEEN_QUESTIONS.after(pause);
+            let have_come = async {
+                let Ok(answer) = self.heads_after_restart().await else { return pending().await };
+                let all_count = move |view: &View| -> Result<_> {
+                    let (old, lacking) = sort(view, answer.heads.clone())?;
+                    Ok(!answer.heads.is_empty() && old.is_empty() && lacking.is_empty())
+                };
+                self.until(all_count).await
+            };
+            if let Ok(outcome) = time::timeout(pause, have_come).await {
+                return outcome;
+            }
+        }
+    }
+
+    /// Looks again after each of the room's commits.
+    async fn until(
+        &self,
+        holds: impl Fn(&View) -> Result<bool> + Clone + Send + 'static,
+    ) -> Result<()> {
+        let mut status = self.room.watch();
+        while !self.room.read(holds.clone()).await? {
+            if status.changed().await.is_err() {
+                return pending().await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the room our latest event among those ancestors of `branch` that our join lacks.
+    async fn recover_own_event_behind(
+        &self,
+        mut branch: Walk,
+        traced: &WalkFromOurJoin,
+    ) -> Result<()> {
+        let peer = self.source(&self.peer);
         let mut ours = Walk::back_from(self.room.read(parents_of_our_join).await?);
         let ((progress, mut reached), is_unanswered) =
             (watch::channel(Vec::new()), AtomicBool::new(false));
         let (passed, mut rest) = watch::channel(branch.rest());
+        rest.mark_changed();
         let pass = |branch: &Walk| drop(passed.send_replace(branch.rest()));
         let search = async {
             loop {
@@ -115,7 +193,7 @@ impl Round {
         };
         let Some(event) = found? else { return Ok(()) };
         // That the resident has it is not enough, since it may have come after that named its heads.
-        if self.is_behind_our_join(&Walk::at(&event), traced).await? {
+        if self.is_behind_our_join(&Walk::at([&*event]), traced).await? {
             return Ok(());
         }
         Ok(self.room.recover_own_event(event, self.peer.clone()).await?)

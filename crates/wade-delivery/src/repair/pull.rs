@@ -70,7 +70,7 @@ impl Round {
         self.pull_pages(heads, Some(start), Until::ItsLogEnds).await.map(drop)
     }
 
-    async fn until_we_have(&self, heads: &[OwnedEventId]) -> Result<()> {
+    pub(super) async fn until_we_have(&self, heads: &[OwnedEventId]) -> Result<()> {
         let mut lacking = self.lacking(heads).await?;
         while !lacking.is_empty() {
             time::sleep(LOOK_AGAIN).await;

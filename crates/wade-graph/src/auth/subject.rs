@@ -23,7 +23,7 @@ impl<'a> Subject<'a> {
             pdu,
             kind: restated.and_then(|new| new.kind.as_ref()).unwrap_or(pdu.kind()),
             state_key: restated.and_then(|new| new.state_key.as_deref()).or(pdu.state_key()),
-            content: restated.and_then(Restated::content).unwrap_or(pdu.content()),
+            content: restated.and_then(Restated::content).unwrap_or(pdu.content_for_the_rules()),
             auth_events: pdu.auth_events(),
         }
     }

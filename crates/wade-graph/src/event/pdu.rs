@@ -14,7 +14,7 @@ use super::{
     excerpt::Levels,
     receipt::{Body, MAX_PDU_BYTES, body_of},
     redaction,
-    restated::{Restated, server_of, user as stand_in_for},
+    restated::{AUTHORIZER, Restated, server_of, user as stand_in_for},
 };
 use crate::{
     EventHash, Identity, Malformed, Membership, RoomVersion, Slot,
@@ -40,6 +40,8 @@ struct Parsed {
     restated: OnceLock<Option<Box<Restated>>>,
     levels: OnceLock<Option<Box<Levels>>>,
     is_vouched_for: bool,
+    /// See [`Pdu::authorized_by`].
+    content_with_authorizer: Option<Box<RawValue>>,
 }
 
 #[derive(Debug, Deserialize)]
@@ -100,6 +102,7 @@ impl Pdu {
             restated: OnceLock::new(),
             levels: OnceLock::new(),
             is_vouched_for: false,
+            content_with_authorizer: None,
         })))
     }
 
@@ -276,6 +279,32 @@ impl Pdu {
         copy
     }
 
+    /// Whether it is a join whose redaction strips the user who has authorized it, as in room version 8.
+    pub fn is_join_that_can_lose_its_authorizer(&self, version: RoomVersion) -> bool {
+        let rules = version.rules();
+        self.membership() == Some(Membership::Join)
+            && rules.authorization.restricted_join_rule
+            && !rules.redaction.keep_room_member_join_authorised_via_users_server
+    }
+
+    /// The user whom a restricted join names.
+    pub fn authorizer(&self) -> Option<String> {
+        Some(self.content_field(AUTHORIZER)?.as_str()?.to_owned())
+    }
+
+    /// The same redacted join, which the rules read as if it still named its `authorizer`.
+    pub fn authorized_by(&self, authorizer: &str) -> Self {
+        let mut copy = self.vouched_for();
+        let content = serde_json::json!({ AUTHORIZER: authorizer, "membership": "join" });
+        Arc::get_mut(&mut copy.0).expect("it is new").content_with_authorizer =
+            to_raw_value(&content).ok();
+        copy
+    }
+
+    pub(crate) fn content_for_the_rules(&self) -> &RawValue {
+        self.0.content_with_authorizer.as_deref().unwrap_or(self.content())
+    }
+
     pub(crate) fn is_vouched_for(&self) -> bool {
         self.0.is_vouched_for
     }
@@ -335,7 +364,8 @@ impl Pdu {
 
     pub(crate) fn restated(&self) -> Option<&Restated> {
         let restate = || {
-            Restated::new(self.type_name(), self.stated_sender(), self.state_key(), self.content())
+            let content = self.content_for_the_rules();
+            Restated::new(self.type_name(), self.stated_sender(), self.state_key(), content)
         };
         self.0.restated.get_or_init(|| restate().map(Box::new)).as_deref()
     }

@@ -35,7 +35,7 @@ impl Summary {
         // most of a room's member events a new check whenever the levels are in conflict.
         let needs_no_power = is_about_sender
             && matches!(event.membership(), Some(Membership::Join | Membership::Leave))
-            && !event.content().get().contains(AUTHORIZER);
+            && !event.content_for_the_rules().get().contains(AUTHORIZER);
         let mut depends_on = event.auth_slots(version).ok();
         if let Some(slots) = depends_on.as_mut().filter(|_| needs_no_power) {
             let power_levels = Slot::new("m.room.power_levels", "");

@@ -6,7 +6,7 @@
 
 mod events;
 mod hidden;
-mod redactions;
+pub(crate) mod redactions;
 mod states;
 mod timeline;
 mod undelivered;

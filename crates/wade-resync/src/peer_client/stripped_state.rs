@@ -5,6 +5,7 @@
 //!
 //! A server that has missed a redaction from before our join gives the event whole. So if a witness has old
 //! state stripped, another's copy is taken only once the history since then has shown no redaction.
+//! The same goes for content that we hold and [withhold](wade_rooms::Status::withheld_state).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,9 +13,9 @@ use std::{
     time::Duration,
 };
 
-use ruma::{OwnedEventId, OwnedServerName};
+use ruma::{OwnedEventId, OwnedServerName, api::federation::event::get_event};
 use tokio::time::{self, Instant};
-use wade_graph::{Event, EventIndex, Graph, Prefix, Verified};
+use wade_graph::{Body, Event, EventIndex, Graph, Prefix, Unverified, Verified};
 use wade_keys::Route;
 use wade_protocol::Extension;
 use wade_rooms::{ContentSearch, HistorySince, MAX_MODERATORS, Room, Rooms, Status, View};
@@ -52,6 +53,14 @@ enum Proof {
     StateBefore(OwnedEventId),
     /// No event follows it yet, so no state that can be asked for has it.
     NoneYet,
+}
+
+/// Where the content is, of an event that may have been redacted.
+enum Whole {
+    /// A holder serves it.
+    Given(Vec<Verified>),
+    /// We have it, and a witness's state had it stripped. No holder's copy proves anything, so the history decides.
+    Withheld,
 }
 
 /// The servers that have shown it, for each event.
@@ -145,8 +154,8 @@ impl PeerClients {
         for Sought { event, holders, history, witnesses, .. } in &sought {
             let is_heard = |it: &OwnedServerName| heard.contains(&(event.index, it.clone()));
             let search = match whole.remove(&event.index) {
-                Some(copy) if !witnesses.iter().any(is_heard) => {
-                    room.store_outliers(copy).await?;
+                Some(Whole::Given(copy)) if !witnesses.iter().any(is_heard) => {
+                    room.take_content(event.index, copy).await?;
                     ContentSearch::Unfinished
                 }
                 Some(_) if *history == HistorySince::Awaited => ContentSearch::Disputed,
@@ -169,31 +178,54 @@ impl PeerClient {
         Sought { event, proof, history, .. }: &Sought,
         loaded: &mut BTreeSet<OwnedEventId>,
         downloading: &mut Duration,
-    ) -> Result<Option<Vec<Verified>>> {
-        let id = event.id().to_owned();
-        if matches!(proof, Proof::StateBefore(at) if loaded.contains(at))
-            || self.room.read(move |view| view.has_intact(&id)).await?
-        {
+    ) -> Result<Option<Whole>> {
+        let (id, index) = (event.id().to_owned(), event.index);
+        let look =
+            move |view: &View| -> Result<_> { Ok((view.has_intact(&id)?, view.withholds(index))) };
+        let (is_held, is_withheld) = self.room.read(look.clone()).await?;
+        if is_held && !is_withheld {
             return Ok(None);
         }
-        match self.ask_only(Question::Event(event.id().into(), Copies::Intact)).await {
-            Ok(answer) if !answer.events.is_empty() => {
-                if *history != HistorySince::Fetched {
-                    return Ok(Some(answer.events));
-                }
-                self.room.store_outliers(answer.events).await?;
-                return Ok(None);
+        let (is_loaded, mut whole) =
+            (matches!(proof, Proof::StateBefore(at) if loaded.contains(at)), None);
+        if !is_loaded {
+            match self.ask_for_whole(event, is_held).await {
+                Ok(copy) => whole = copy.map(Whole::Given),
+                Err(why) if !is_not_found(&why) || *proof == Proof::Event => return Err(why),
+                Err(_) => {}
             }
-            Err(why) if !is_not_found(&why) || *proof == Proof::Event => return Err(why),
-            _ => {}
         }
-        if let Proof::StateBefore(at) = proof {
+        if let Proof::StateBefore(at) = proof
+            && !(whole.is_some() || is_loaded || is_held)
+        {
             let (_turn, began) = (self.whole_states().take(self.room.id()).await, Instant::now());
             self.by(Route::State).load_state(at, STATE_TIMEOUT).await?;
             *downloading += began.elapsed();
             loaded.insert(at.clone());
         }
-        Ok(None)
+        if whole.is_none() && *proof != Proof::Event && self.room.read(look).await? == (true, true)
+        {
+            whole = Some(Whole::Withheld);
+        }
+        match whole.take_if(|_| *history == HistorySince::Fetched) {
+            Some(Whole::Given(copies)) => self.room.take_content(index, copies).await?,
+            Some(Whole::Withheld) => self.room.take_content(index, Vec::new()).await?,
+            None => {}
+        }
+        Ok(whole)
+    }
+
+    /// `None` if the server has `event` stripped. No copy is needed of one that `is_held` whole.
+    async fn ask_for_whole(&self, event: &Event, is_held: bool) -> Result<Option<Vec<Verified>>> {
+        if is_held {
+            let pdu = self.send(get_event::v1::Request::new(event.id().into())).await?.pdu;
+            let theirs = Unverified::parse(self.room.version(), &pdu);
+            return Ok(theirs
+                .is_ok_and(|it| it.id() == event.id() && it.body() == Body::Intact)
+                .then(Vec::new));
+        }
+        let answer = self.ask_only(Question::Event(event.id().into(), Copies::Intact)).await?;
+        Ok(Some(answer.events).filter(|copies| !copies.is_empty()))
     }
 }
 
@@ -242,8 +274,9 @@ fn plan(view: &View) -> Result<(Vec<EventIndex>, Vec<Sought>, bool)> {
             && !may_be_hidden
             && meta.log_index.is_none()
             && !meta.is_rejected();
-        if is_redacted_member
-            || view.has_intact(event.id())?
+        let is_intact = view.has_intact(event.id())?;
+        if is_redacted_member && !is_intact
+            || is_intact && !view.withholds(index)
             || !event.is_server_acl() && view.shown(event.clone())?.redacted_because.is_some()
         {
             continue;

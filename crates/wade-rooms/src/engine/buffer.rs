@@ -25,7 +25,10 @@ use super::{
 };
 use crate::{
     Error, Result,
-    cache::{LATE_AUTH_FIELD, ReadCache, stripped_field, stripped_in_absence_field, vouched_field},
+    cache::{
+        LATE_AUTH_FIELD, ReadCache, authorizer_field, stripped_field, stripped_in_absence_field,
+        vouched_field,
+    },
     prechecked::AllowedMember,
 };
 
@@ -311,6 +314,17 @@ impl WriteBuffer {
     pub(super) fn vouch_for(&mut self, levels: &Event) -> Result<()> {
         self.batch.set_room_field(self.cache.number, &vouched_field(levels.index), &true);
         self.mark_event(levels, |it| it.pdu = it.vouched_for())
+    }
+
+    /// The rules read a redacted copy of `join` as if it named `authorizer`, from when it is next loaded.
+    pub(super) fn note_authorizer(&mut self, join: EventIndex, authorizer: &str) {
+        self.batch.set_room_field(self.cache.number, &authorizer_field(join), &authorizer);
+    }
+
+    pub(super) fn vouch_for_authorizer(&mut self, join: &Event, authorizer: &str) -> Result<()> {
+        self.note_authorizer(join.index, authorizer);
+        let vouched = Event::new(join.index, join.authorized_by(authorizer), join.auth.clone());
+        self.mark_event(join, |it| *it = vouched)
     }
 
     fn mark_event(&mut self, event: &Event, mark: impl FnOnce(&mut Event)) -> Result<()> {

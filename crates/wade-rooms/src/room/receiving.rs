@@ -96,6 +96,28 @@ impl Room {
         self.writer.call_favoured(move |engine| engine.store_outliers(events, Demand::Soon)).await
     }
 
+    /// A witness's state, or its auth chain, has these stored `events` without their content.
+    pub async fn hear_of_stripped_state(&self, events: Vec<EventHash>) -> Result<()> {
+        self.writer.call_favoured(move |engine| engine.hear_of_stripped_state(&events)).await
+    }
+
+    /// Ends the search for a stripped `event`, which was not redacted. We have it whole, or it is among `copies`.
+    pub async fn take_content(&self, event: EventIndex, copies: Vec<Verified>) -> Result<()> {
+        let take = move |engine: &mut Engine| {
+            engine.store_outliers(copies, Demand::Soon)?;
+            engine.release(event)
+        };
+        self.writer.call_favoured(take).await
+    }
+
+    /// Takes `branch` off [`crate::Status::expired_branches`].
+    pub async fn mark_branch_searched(
+        &self,
+        branch: (OwnedEventId, OwnedServerName),
+    ) -> Result<()> {
+        self.update(move |engine| engine.mark_branch_searched(&branch)).await
+    }
+
     /// Records how far the searches for some [stripped](crate::Status::stripped) events have come.
     pub async fn record_content_searches(
         &self,

@@ -222,6 +222,32 @@ fn a_hole_for_which_an_earlier_import_opened_no_gap_is_sought() {
 }
 
 #[test]
+fn a_soft_failed_redaction_that_an_earlier_import_left_void_comes_into_force() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, (mut model, first)) = (reserved_store(&folder), room_with_messages(3));
+    let (target, last) = (model.order[first].clone(), model.order.len());
+    let redaction = super::redactions::redact(&mut model, FOUNDER, &target);
+    model.add(message(FOUNDER, "Later"));
+    let reception =
+        |number| if number == last { Some(Reception::SoftFailed) } else { live(number) };
+    finish(copy(&store, &model, reception), &model);
+    let applied = || {
+        let mut server = open(&store, &model);
+        server.run();
+        let view = server.view();
+        let shown = view.shown(view.find(&target).unwrap().unwrap()).unwrap();
+        shown.redacted_because.map(|it| it.id().to_owned())
+    };
+    assert_eq!(applied(), None);
+
+    let mut batch = Batch::default();
+    batch.remove_room_field(store.rooms().unwrap()[0].number, "scanned for hidden rows until");
+    store.commit_blocking(batch).unwrap();
+
+    assert_eq!(applied(), Some(redaction));
+}
+
+#[test]
 fn each_position_of_the_other_server_marks_the_place_after_its_event() {
     let folder = tempfile::tempdir().unwrap();
     let (store, (model, _)) = (reserved_store(&folder), room_with_messages(100));

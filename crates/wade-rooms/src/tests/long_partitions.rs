@@ -102,6 +102,31 @@ fn thousands_of_hidden_messages_are_shown_once_their_sender_is_let_in() {
 }
 
 #[test]
+fn hidden_messages_that_an_early_build_forgot_are_shown_if_their_sender_has_been_let_in() {
+    let (mut server, mut model) = scene();
+    let (fork, start) = (model.heads(), model.order.len());
+    let closed = model.add(closing());
+    let join = model.add_after(member(BEN, BEN, "join"), &fork, &[]);
+    let said = talk(&mut model, BEN, join, 3);
+    take_in(&mut server, &model, start);
+    let forget = |server: &mut Server, field| {
+        let (cache, mut batch) = (server.engine.cache(), wade_store::Batch::default());
+        batch.remove_room_field(cache.number, field);
+        cache.store.commit_blocking(batch).unwrap();
+        server.restart();
+        server.run();
+    };
+    forget(&mut server, "hidden while out");
+    let invite = model.add_after(member(FOUNDER, BEN, "invite"), &[closed], &[]);
+    server.push(&model, &invite);
+    assert!(!server.shown(Display::Quiet).contains(&said));
+
+    forget(&mut server, "scanned for hidden rows until");
+
+    assert!(server.shown(Display::Quiet).contains(&said));
+}
+
+#[test]
 fn the_state_is_interim_while_a_change_waits_behind_a_message_on_old_parents() {
     let mut model = room();
     let old = model.add(message(FOUNDER, "Long ago"));

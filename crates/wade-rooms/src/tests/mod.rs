@@ -65,6 +65,7 @@ mod partial;
 mod precheck;
 mod random;
 mod redacted_acls;
+mod redacted_joins;
 mod redacted_levels;
 mod redactions;
 mod removals;

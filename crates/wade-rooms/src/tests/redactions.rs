@@ -19,7 +19,7 @@ fn is_redacted(server: &Server, id: &OwnedEventId) -> bool {
     view.shown(view.find(id).unwrap().unwrap()).unwrap().redacted_because.is_some()
 }
 
-fn redact(model: &mut Model, sender: &str, target: &OwnedEventId) -> OwnedEventId {
+pub(super) fn redact(model: &mut Model, sender: &str, target: &OwnedEventId) -> OwnedEventId {
     let redaction = draft(sender, "m.room.redaction", None, json!({"redacts": target}));
     let redaction = model.sign_after(redaction, &model.heads(), &[]);
     model.adopt(reissued(model.oracle.version, &redaction, "redacts", json!(target)))
@@ -92,6 +92,36 @@ fn a_topics_redaction_that_crosses_its_senders_ban_has_one_outcome_in_either_ord
         assert_eq!(outcomes_for_a_topic(|_| member(FOUNDER, MALLORY, removal)), [false; 2]);
     }
     assert_eq!(outcomes_for_a_topic(|_| member(FOUNDER, BOB, "ban")), [true; 2]);
+}
+
+#[test]
+fn a_topics_redaction_has_one_outcome_once_the_gap_before_its_senders_ban_is_filled() {
+    for (crosses, is_first) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut model = room();
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        let fork = [model.add(topic(FOUNDER, "Lathes"))];
+        server.push(&model, &fork[0]);
+        let redaction = redact(&mut model, MALLORY, &fork[0]);
+        let before_gap = [if crosses { fork[0].clone() } else { redaction.clone() }];
+        let gap = model.add_after(message(FOUNDER, "Late"), &before_gap, &[]);
+        let parents = [fork[0].clone(), gap.clone()];
+        let ban = model.add_after(member(FOUNDER, MALLORY, "ban"), &parents, &[]);
+
+        if is_first {
+            server.push(&model, &redaction);
+        }
+        server.push(&model, &ban);
+        server.give_up_on_missing();
+        server.despair_of_states();
+        assert!(server.view().is_in_graph(model[&ban].event.hash()).unwrap());
+        for id in [&redaction, &gap] {
+            server.push(&model, id);
+        }
+        server.resync(&model);
+
+        assert_eq!(is_redacted(&server, &fork[0]), !crosses, "it came first: {is_first}");
+    }
 }
 
 #[test]

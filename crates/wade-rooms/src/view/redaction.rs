@@ -33,6 +33,8 @@ impl View {
     pub fn shown(&self, event: Arc<Event>) -> Result<Shown> {
         let Some(redaction) = self.cache.redaction_of(&event)? else {
             let sticky_until_ms = self.sticky_until_ms(&event)?;
+            let event =
+                if self.withholds(event.index) { self.cache.redacted_copy(&event) } else { event };
             return Ok(Shown { event, redacted_because: None, sticky_until_ms });
         };
         // A redaction's reason can be redacted too.
@@ -43,6 +45,11 @@ impl View {
             redacted_because: Some(redaction),
             sticky_until_ms: None,
         })
+    }
+
+    /// See [`crate::Status::withheld_state`].
+    pub fn withholds(&self, event: EventIndex) -> bool {
+        self.status.withheld_state.contains(&event)
     }
 
     /// The form in which another server gets an event. An ACL stays in force though it is redacted, since
@@ -84,7 +91,7 @@ impl View {
             let records = self.cache.store.event_records(self.cache.number, &self.cache.id, &some);
             for record in records.map_err(crate::Error::from)? {
                 let event = Arc::new(record.event);
-                visit(match record.is_targeted {
+                visit(match record.is_targeted || self.withholds(event.index) {
                     true => self.shown(event)?,
                     false => Shown { event, redacted_because: None, sticky_until_ms: None },
                 })?;
@@ -102,7 +109,7 @@ impl View {
         let store = &self.cache.store;
         for some in indexes.chunks(BULK) {
             for mut packed in store.packed_events(self.cache.number, some)? {
-                if store.may_be_targeted(packed.hash) {
+                if store.may_be_targeted(packed.hash) || self.withholds(packed.index) {
                     packed.pdu = PackedPdu::of(
                         &self.for_servers(self.shown(self.event(packed.index)?)?)?.pdu,
                     );

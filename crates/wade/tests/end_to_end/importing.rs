@@ -121,9 +121,31 @@ async fn a_redaction_that_the_import_erases_still_counts() {
     check_redactions("INSERT INTO event_expiry SELECT event_id, 1 FROM redactions").await;
 }
 
+/// The first run is not shown the redactions, and so does what an early build did.
+#[tokio::test]
+async fn a_second_run_of_the_import_erases_what_the_first_has_left_unredacted() {
+    let world = World::new();
+    let synapse = world.folder("synapse");
+    let hide = "CREATE TABLE aside AS SELECT * FROM redactions; DELETE FROM redactions";
+    let (mut server, mut import) = before_import(&world, &synapse, hide, &json!({}));
+    assert!(import.output().unwrap().status.success());
+    server.start().await;
+    server.stop().await;
+    let show = "INSERT INTO redactions SELECT * FROM aside";
+    Connection::open(synapse.join("synapse.db")).unwrap().execute_batch(show).unwrap();
+
+    let output = import.output().unwrap();
+
+    assert!(output.status.success(), "{output:?}");
+    assert_redacted(&server.started().await).await;
+}
+
 async fn check_redactions(change: &str) {
     let world = World::new();
-    let server = after_synapse(&world, &world.folder("synapse"), change).await;
+    assert_redacted(&after_synapse(&world, &world.folder("synapse"), change).await).await;
+}
+
+async fn assert_redacted(server: &Server) {
     let ada = server.client().with_token(ADAS_TOKEN);
     for path in [
         "/rooms/%21oxDtEaFxlYvTHNshhe%3A127.220.207.10%3A29448/event/%244OxYor7KI36eJSvL7ZDcFTwKmPRaFb3kxWGupRPs7q4",

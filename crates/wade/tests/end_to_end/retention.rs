@@ -104,6 +104,37 @@ async fn messages_expire_by_age_and_neither_repair_nor_scrolling_brings_them_bac
     converge(&cleo_user, &ada, &room).await;
 }
 
+/// The hub's transactions are lost, as those are that Synapse skips after an outage.
+#[tokio::test]
+async fn a_redaction_of_state_is_found_on_an_expired_branch_that_nobody_pushes() {
+    let world = World::new();
+    let ((hub, hubs_gate), (mut tidy, gate)) =
+        (world.gated(Speaks::PlainMatrix).await, world.behind_a_gate(Speaks::Wade));
+    tidy.set("retention.messages_for", "2s").start().await;
+    let ((ada, room), bob) = (public_room(&hub).await, tidy.user("bob").await);
+    let topic = ada.set_topic(&room, "Rude").await;
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    gate.invent("/v1/send/", json!({ "pdus": {} }));
+    gate.hold("/make_join/");
+    hubs_gate.shut_out(tidy.name());
+    ada.put(&format!("/rooms/{room}/redact/{}/1", escape(&topic)), json!({})).await.ok();
+    chat(&ada, &room, 150, "Beside").await;
+    chat(&bob, &room, 1100, "Old news").await;
+    let last = bob.say(&room, "The last").await;
+    let has_expired = async || (bob.event(&room, &escape(&last)).await.status == 404).then_some(());
+    eventually("all has expired", has_expired).await;
+
+    hubs_gate.release();
+    tidy.crash_and_restart().await;
+    let has_it = async || (ada.event(&room, &escape(&last)).await.status == 200).then_some(());
+    eventually("the hub has the other branch", has_it).await;
+    ada.say(&room, "Both").await;
+
+    let topic = async || bob.content(&room, "m.room.topic").await.ok();
+    eventually("it is redacted", async || (topic().await == json!({})).then_some(())).await;
+}
+
 #[tokio::test]
 async fn our_message_outlasts_its_age_until_a_peer_that_was_away_has_taken_it() {
     let world = World::new();

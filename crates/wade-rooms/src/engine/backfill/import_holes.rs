@@ -26,7 +26,7 @@ const SCANNED_IN_A_TURN: usize = 256;
 
 pub(crate) struct ImportHoles {
     scanned_until: Saved<LogIndex>,
-    end_of_import: LogIndex,
+    pub(crate) end_of_import: LogIndex,
     /// Each with its child. Those that have come are forgotten at the next start.
     found: Saved<BTreeSet<(EventHash, EventIndex)>>,
 }

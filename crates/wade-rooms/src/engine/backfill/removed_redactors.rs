@@ -47,6 +47,22 @@ impl Engine {
         )
     }
 
+    /// A gap has been filled, which may have hidden that a removal crossed one.
+    pub(crate) fn withdraw_redactions_of_those_who_are_out(&mut self) -> Result<()> {
+        if self.join.is_partial() {
+            return Ok(());
+        }
+        self.list_state_redactions()?;
+        let (state, mut theirs) = (self.current.state(), BTreeSet::new());
+        for (&sender, redactions) in &self.state_redactions.by_sender {
+            let member = state.get(&self.buffer, sender)?;
+            if member.is_some_and(|it| it.membership != Some(Membership::Join)) {
+                theirs.extend(redactions);
+            }
+        }
+        self.withdraw_if_crossed(theirs)
+    }
+
     fn list_state_redactions(&mut self) -> Result<()> {
         let since = EventIndex(self.state_redactions.listed_until);
         let mut events = self.cache().store.redactions_since(self.cache().number, since)?;

@@ -95,6 +95,13 @@ impl Engine {
 
     /// Commits at once, since the rest of the turn must not find what has gone.
     pub(super) fn commit_edits(&mut self, Edits { erased, removed, .. }: Edits) -> Result<()> {
+        for event in &erased {
+            if event.is_join_that_can_lose_its_authorizer(self.version)
+                && let Some(authorizer) = self.buffer.event(event.index)?.authorizer()
+            {
+                self.buffer.note_authorizer(event.index, &authorizer);
+            }
+        }
         self.save_parts();
         self.buffer.commit_with_removals(&erased, &removed)
     }

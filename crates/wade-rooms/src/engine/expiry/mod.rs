@@ -5,6 +5,7 @@
 //! the disk, [`states`] does the same for the states that nothing names any more, and [`erasure`] for
 //! the content of redacted events.
 
+pub(super) mod branches;
 pub(crate) mod erasure;
 pub(crate) mod horizon;
 pub(crate) mod states;

@@ -31,6 +31,7 @@ impl Engine {
         members: &mut MemberBatch,
     ) -> Result<Vec<Verified>> {
         let (create, mut early) = (self.version.implied_create(&self.cache().id), Vec::new());
+        let mut stripped = Vec::new();
         for Prechecked(event) in events {
             let event = match event {
                 Ok(member) => match self.auth_if_usual(&member, create)? {
@@ -42,9 +43,11 @@ impl Engine {
                 },
                 Err(event) => event,
             };
+            stripped.extend((event.body() == Body::Redacted).then(|| event.hash()));
             early.extend(self.store_outliers(vec![event], Demand::Seldom)?);
         }
         let early = self.store_outliers(early, Demand::Seldom)?;
+        self.hear_of_stripped_state(&stripped)?;
         self.look_up(listed, members).map(|()| early)
     }
 

@@ -1,4 +1,4 @@
-//! Events whose verdict turns on what a redaction strips from the power levels.
+//! Events whose verdict turns on what a redaction strips from the power levels, or in room version 8 from a restricted join.
 //!
 //! We may lack those fields. Or we have them, and lack a redaction that was sent while we were out of the room.
 //! Unknown is not absent (ruling 4), so a witness decides (journal/stripped-levels.md). Such an event
@@ -22,7 +22,10 @@ fn is_levels(event: &Event) -> bool {
 impl Engine {
     /// `event` has just been stored, and its auth events reject it.
     pub(super) fn list_if_doubtful(&mut self, event: &Event) -> Result<()> {
-        if !(is_levels(event) || event.slot().is_some() && self.has_been_absent()) {
+        let may_be_doubtful = is_levels(event)
+            || event.slot().is_some() && (self.has_been_absent() || self.cites_a_doubtful(event))
+            || self.stripped_authorizer(event)?.is_some();
+        if !may_be_doubtful {
             return Ok(());
         }
         for cited in &event.auth {
@@ -31,13 +34,29 @@ impl Engine {
             }
         }
         let auth = AuthEvents::load(&self.buffer, &event.auth)?;
-        if !event.auth.is_empty() && auth.check_cited(self.version, &event.vouched_for()).is_ok()
+        if !event.auth.is_empty() && self.passes_if_vouched_for(&auth, event)
             || self.levels_to_strip_for(event)?.is_some()
         {
             Arc::make_mut(&mut self.supplied.doubtful_levels).insert(event.index);
             self.trim_doubtful()?;
         }
         Ok(())
+    }
+
+    fn cites_a_doubtful(&self, event: &Event) -> bool {
+        event.auth.iter().any(|cited| self.supplied.doubtful_levels.contains(cited))
+    }
+
+    fn stripped_authorizer(&self, join: &Event) -> Result<Option<String>> {
+        if !join.is_join_that_can_lose_its_authorizer(self.version) {
+            return Ok(None);
+        }
+        let cited = AuthEvents::load(&self.buffer, &join.auth)?;
+        Ok(cited.stripped_authorizer(self.version, join).map(String::from))
+    }
+
+    fn passes_if_vouched_for(&self, cited: &AuthEvents, event: &Event) -> bool {
+        cited.check_cited(self.version, &cited.vouched_form_of(self.version, event)).is_ok()
     }
 
     /// Any member can add other events than levels, so the oldest of those makes way first.
@@ -76,7 +95,7 @@ impl Engine {
             false => it.clone(),
         };
         // What fails only because it is a redacted copy itself shows nothing about the levels before it.
-        let is_decisive = auth.check_cited(version, &event.vouched_for()).is_err()
+        let is_decisive = !self.passes_if_vouched_for(&auth, event)
             && AuthEvents::from_iter(auth.iter().map(strip)).check_cited(version, event).is_ok();
         Ok(is_decisive.then(|| levels.clone()))
     }
@@ -93,9 +112,13 @@ impl Engine {
             if self.is_doubtful(index)? {
                 let event = self.buffer.event(index)?;
                 let cited = AuthEvents::load(&self.buffer, &event.auth)?;
-                let can_be_cleared = match cited.check_cited(self.version, &event.vouched_for()) {
-                    Ok(()) => has_returned || is_levels(&event),
-                    Err(_) => has_returned && self.levels_to_strip_for(&event)?.is_some(),
+                let can_be_cleared = match self.passes_if_vouched_for(&cited, &event) {
+                    true => {
+                        has_returned
+                            || is_levels(&event)
+                            || self.stripped_authorizer(&event)?.is_some()
+                    }
+                    false => has_returned && self.levels_to_strip_for(&event)?.is_some(),
                 };
                 if !can_be_cleared {
                     return Ok(false);
@@ -137,6 +160,19 @@ impl Engine {
         self.unlist_if_cleared(event.index)
     }
 
+    /// A witness's state has `join`, or rests on it. If it is a redacted copy that fails for want of its
+    /// authorizer, the member whom it cites counts as that.
+    pub(super) fn vouch_for_stripped_join(&mut self, join: &Event) -> Result<()> {
+        if self.buffer.meta(join.index)?.fails_auth_events
+            && let Some(authorizer) = self.stripped_authorizer(join)?
+        {
+            self.buffer.vouch_for_authorizer(join, &authorizer)?;
+            self.reconsider_restored(join.index)?;
+            self.unlist_if_cleared(join.index)?;
+        }
+        Ok(())
+    }
+
     fn unlist_if_cleared(&mut self, event: EventIndex) -> Result<()> {
         if !self.is_doubtful(event)? {
             Arc::make_mut(&mut self.supplied.doubtful_levels).remove(&event);
@@ -169,6 +205,7 @@ impl Engine {
             }
             if !is_its_own(&event) {
                 self.vouch_if_doubtful(&event)?;
+                self.vouch_for_stripped_join(&event)?;
             }
             self.unlist_if_cleared(index)?;
         }

@@ -12,6 +12,7 @@ pub(super) mod early_messages;
 mod early_order;
 pub(super) mod faults;
 pub(super) mod filled_gaps;
+mod forgotten_rows;
 mod full_pool;
 mod hidden_rows;
 mod holes;

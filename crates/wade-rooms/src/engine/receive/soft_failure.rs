@@ -40,6 +40,8 @@ pub(crate) struct SoftFailures {
     /// The row of the last event that soft-failed.
     pub(super) last_row: Saved<LogIndex>,
     pub(super) while_out: HiddenRows,
+    /// See [`super::forgotten_rows`].
+    pub(super) scanned_until: Saved<LogIndex>,
     /// A state, and auth events that do not continue it. See [`ALWAYS_TRIED`].
     tried_in_vain: (State, HashSet<EventIndex>),
 }
@@ -49,6 +51,7 @@ impl SoftFailures {
         Ok(Self {
             last_row: Saved::load(cache, "soft failures")?,
             while_out: HiddenRows::load(cache)?,
+            scanned_until: Saved::load(cache, "scanned for hidden rows until")?,
             tried_in_vain: (State::EMPTY, HashSet::new()),
         })
     }
@@ -58,6 +61,7 @@ impl Part for SoftFailures {
     fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
         self.last_row.save(cache, batch);
         self.while_out.save(cache, batch);
+        self.scanned_until.save(cache, batch);
     }
 }
 

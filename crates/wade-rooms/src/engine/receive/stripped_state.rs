@@ -3,6 +3,9 @@
 //! A peer strips an event because it was redacted, or because it thinks that we may not read it. The copy
 //! does not say which. So each is noted as it is stored, whatever brought it, and is sought whole once
 //! it is in the current state or a verdict may turn on it.
+//!
+//! A witness's state strips only what was redacted. So what comes stripped in it is *withheld*: if we have its
+//! content from before an absence, or from a server that has missed the redaction, only that search can release it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,8 +13,8 @@ use std::{
 };
 
 use ruma::events::TimelineEventType;
-use wade_graph::{Event, EventIndex, Graph, Membership, Pdu, Prefix, RoomState};
-use wade_store::Batch;
+use wade_graph::{Event, EventHash, EventIndex, Graph, Pdu, Prefix, RoomState};
+use wade_store::{Batch, rooms::LogIndex};
 
 use crate::{
     ContentSearch, Display, Result,
@@ -29,6 +32,7 @@ pub(crate) struct StrippedState {
     sought: Saved<Arc<BTreeMap<EventIndex, ContentSearch>>>,
     /// Those on which nothing rests so far.
     unused: Saved<BTreeSet<EventIndex>>,
+    withheld: Saved<Arc<BTreeSet<EventIndex>>>,
     /// A current state that has none of the `unused`.
     reviewed: Option<RoomState>,
     /// A database may be older than these lists, so each room's events are read once. So many have been.
@@ -40,6 +44,7 @@ impl StrippedState {
         Ok(Self {
             sought: Saved::load(cache, "sought stripped state")?,
             unused: Saved::load(cache, "unused stripped state")?,
+            withheld: Saved::load(cache, "withheld state")?,
             reviewed: None,
             scanned: Saved::load(cache, "scanned for stripped state")?,
         })
@@ -47,6 +52,10 @@ impl StrippedState {
 
     pub(crate) fn sought(&self) -> Arc<BTreeMap<EventIndex, ContentSearch>> {
         Arc::clone(&self.sought)
+    }
+
+    pub(crate) fn withheld(&self) -> Arc<BTreeSet<EventIndex>> {
+        Arc::clone(&self.withheld)
     }
 
     pub(crate) fn has_a_dispute(&self) -> bool {
@@ -76,6 +85,7 @@ impl Part for StrippedState {
     fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
         self.sought.save(cache, batch);
         self.unused.save(cache, batch);
+        self.withheld.save(cache, batch);
         self.scanned.save(cache, batch);
     }
 }
@@ -93,12 +103,69 @@ impl Engine {
         Ok(())
     }
 
+    /// See [`crate::Room::hear_of_stripped_state`].
+    pub(crate) fn hear_of_stripped_state(&mut self, events: &[EventHash]) -> Result<()> {
+        for &hash in events {
+            let Some(index) = self.buffer.find_hash(hash)? else { continue };
+            let event = self.buffer.event(index)?;
+            self.vouch_for_stripped_join(&event)?;
+            // What the rules read is needed whole, and so is an ACL.
+            if event.state_key().is_some()
+                && !event.loses_rules_when_redacted()
+                && !event.is_server_acl()
+                && self.is_joining()
+                && !self.stripped.withheld.contains(&index)
+                && self.cache().redaction_of(&event)?.is_none()
+            {
+                Arc::make_mut(&mut self.stripped.withheld).insert(index);
+                if !event.lacks_content() {
+                    self.note_stripped(&event)?;
+                    self.give_again_if_current(&event)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// See [`crate::Room::take_content`].
+    pub(crate) fn release(&mut self, index: EventIndex) -> Result<()> {
+        let event = self.buffer.event(index)?;
+        if self.stripped.withheld.contains(&index) && !event.lacks_content() {
+            Arc::make_mut(&mut self.stripped.withheld).remove(&index);
+            self.show_content_of(&event)?;
+        }
+        Ok(())
+    }
+
+    fn show_content_of(&mut self, state_event: &Event) -> Result<()> {
+        self.stripped.forget(state_event.index);
+        self.owe_notice_of_content(state_event.index)?;
+        // Whoever has given it whole may have missed its redaction, which would then lie before our join.
+        if self.give_again_if_current(state_event)? && self.is_boundary_event(state_event) {
+            self.request_recent_history()?;
+        }
+        Ok(())
+    }
+
+    /// Clients have `event` blank, and no timeline may repeat it. Gives its row, if it is shown.
+    fn owe_notice_of_content(&mut self, event: EventIndex) -> Result<Option<LogIndex>> {
+        let row = self.row_of(event)?.filter(|row| row.display != Display::Hidden);
+        Ok(row.map(|row| row.log_index).inspect(|&row| self.gap_notices.owe(row)))
+    }
+
+    pub(crate) fn give_again_if_current(&mut self, event: &Event) -> Result<bool> {
+        let is_current = self.is_in_current_state(event)?;
+        if is_current {
+            self.buffer.batch.add_content_change(self.buffer.cache.number, event.hash());
+            self.log.count_correction();
+        }
+        Ok(is_current)
+    }
+
     /// Whether its verdict, or that of an event which cites it, may turn on what a redaction strips.
     pub(super) fn may_be_misjudged_if_stripped(&mut self, event: &Event) -> Result<bool> {
-        let redaction = &self.version.rules().redaction;
         Ok(event.loses_rules_when_redacted()
-            || event.membership() == Some(Membership::Join)
-                && !redaction.keep_room_member_join_authorised_via_users_server
+            || event.is_join_that_can_lose_its_authorizer(self.version)
                 && self.buffer.meta(event.index)?.fails_auth_events)
     }
 
@@ -117,29 +184,20 @@ impl Engine {
         self.review_if_levels(&event);
         self.review_if_levels_are_redacted_by(&event)?;
         self.note_state_redacted_by(&event)?;
-        if let Some(row) = self.row_of(index)?.filter(|row| row.display != Display::Hidden) {
-            // Clients have it blank, and no timeline may repeat it.
-            self.gap_notices.owe(row.log_index);
-            if event.state_key().is_none() {
-                self.mark_withheld(index);
-            }
-            if !had_target && event.state_key().is_none() {
-                // Bridges have a message blank, and were not given a redaction without a target at all.
-                self.buffer.batch.add_reinstatement(self.buffer.cache.number, row.log_index);
-                self.log.count_correction();
-            }
-        }
         if event.state_key().is_none() {
-            return Ok(());
-        }
-        self.stripped.forget(index);
-        if self.is_in_current_state(&event)? {
-            self.buffer.batch.add_content_change(self.buffer.cache.number, event.hash());
-            self.log.count_correction();
-            // Whoever has given it whole may have missed its redaction, which would then lie before our join.
-            if self.is_boundary_event(&event) {
-                self.request_recent_history()?;
+            if let Some(row) = self.owe_notice_of_content(index)? {
+                self.mark_withheld(index);
+                if !had_target {
+                    // Bridges have a message blank, and were not given a redaction without a target at all.
+                    self.buffer.batch.add_reinstatement(self.buffer.cache.number, row);
+                    self.log.count_correction();
+                }
             }
+            return Ok(());
+        } else if self.stripped.withheld.contains(&index) {
+            self.stripped.seek(index);
+        } else {
+            self.show_content_of(&event)?;
         }
         // What we rejected was left out of the states that peers told us. The witnesses' lists put it back.
         if was_rejected && !self.buffer.meta(index)?.fails_auth_events
@@ -167,6 +225,11 @@ impl Engine {
     pub(crate) fn review_stripped_state(&mut self) -> Result<()> {
         self.scan_for_stripped_state()?;
         let now = self.state();
+        if !now.is_partial() && self.stripped.reviewed.is_some_and(|then| then.is_partial()) {
+            // Nobody could be asked while we were out.
+            let sought = self.stripped.sought();
+            sought.keys().for_each(|&event| self.stripped.seek(event));
+        }
         let candidates = match self.stripped.reviewed.replace(now) {
             _ if self.stripped.unused.is_empty() => return Ok(()),
             Some(then) if then.is_partial() == now.is_partial() => {

@@ -192,6 +192,9 @@ impl Engine {
                 }
             }
         }
+        if !children.is_empty() {
+            self.withdraw_redactions_of_those_who_are_out()?;
+        }
         children.into_iter().try_for_each(|child| self.replace_told_state(child))
     }
 

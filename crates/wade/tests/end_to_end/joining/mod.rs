@@ -32,6 +32,7 @@ mod unfinished;
 mod unverified;
 mod upheavals;
 mod withheld;
+mod withheld_state;
 
 use ruma::{
     MilliSecondsSinceUnixEpoch, TransactionId,

@@ -11,12 +11,12 @@ use crate::harness::{Puppet, Speaks, User, World, escape, eventually};
 
 const ACL: &str = "m.room.server_acl";
 
-async fn close_history(ada: &User, room: &str) {
+pub(super) async fn close_history(ada: &User, room: &str) {
     ada.set_state(room, "m.room.history_visibility", json!({ "history_visibility": "joined" }))
         .await;
 }
 
-async fn redact(user: &User, room: &str, event: &str) -> u16 {
+pub(super) async fn redact(user: &User, room: &str, event: &str) -> u16 {
     user.put(&format!("/rooms/{room}/redact/{}/1", escape(event)), json!({})).await.status
 }
 
@@ -142,7 +142,7 @@ async fn a_topic_that_only_a_witness_has_blanked_is_shown_once_history_has_no_re
     .await;
 }
 
-async fn is_interim(user: &User, room: &str) -> bool {
+pub(super) async fn is_interim(user: &User, room: &str) -> bool {
     user.sync(None).await["rooms"]["join"][room]["org.riverbendcommons.interim_state"] == true
 }
 
