@@ -89,6 +89,7 @@ is the machine's load average.
 - [What a peer's state may change](what-a-peers-state-may-change.md)
 - [A copy without its content](redacted-copies.md)
 - [Old events wait for our absence to be fetched](reading-across-an-absence.md)
+- [State that a witness has stripped is withheld](withheld-state.md)
 
 ## Delivery
 
@@ -117,7 +118,7 @@ is the machine's load average.
 - [A sync asks one index what has changed](the-index-of-changes.md)
 - [Unread counts are worked out when a user looks](unread-counts.md)
 - [The index files mentions](old-mentions.md)
-- [A receipt of an unknown user is shown](receipts-under-partial-state.md)
+- [A receipt of an unknown user waits for full state](receipts-under-partial-state.md)
 - [Sliding sync is a window on the same sync](sliding-sync.md)
 - [A device's own events stay out of gaps](own-events-in-gaps.md)
 - [Device lists across a partial join](device-lists.md)

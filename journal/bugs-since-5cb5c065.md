@@ -63,7 +63,7 @@ The outcomes are model-labelled, and each file says what its fix leaves. The old
 | [The checks excused bugs that can be fixed](bugs/checks-excused-fixable-bugs.md) | fixed in part |
 | [Three of the usual seeds fail (open)](bugs/three-of-the-usual-seeds-fail.md) | fixed in part |
 | [Three servers decided which event is nearest to a date](bugs/three-servers-decided-a-date.md) | fixed in part |
-| [A redacted join in version 8 splits the members](bugs/a-redacted-join-in-version-8-splits-the-members.md) | impossible, by reading |
+| [A redacted join in version 8 splits the members](bugs/a-redacted-join-in-version-8-splits-the-members.md) | fixed among Wade servers |
 | [A delegate blanks a message on Synapse (open)](bugs/a-delegate-blanks-a-message.md) | no time |
 | [A join whose answer we reject is signed anew](bugs/a-join-whose-answer-we-reject-is-signed-anew.md) | fixed in part |
 | [A short visit shows a redacted message (open)](bugs/a-short-visit-shows-a-redacted-message.md) | no time |
@@ -341,7 +341,7 @@ The outcomes are model-labelled, and each file says what its fix leaves. The old
 | [A hidden invite never reached a running client](bugs/a-hidden-invite-never-reached-a-running-client.md) | fixed |
 | [A huge EDU of room keys was dropped](bugs/a-huge-edu-of-room-keys-was-dropped.md) | fixed |
 | [A knock could not be taken back once its resident had left](bugs/a-knock-outlasted-its-resident.md) | fixed in part |
-| [A late redaction of state is refused under retention (open)](bugs/a-late-redaction-of-state-is-refused-under-retention.md) | no time |
+| [A late redaction of state is refused under retention](bugs/a-late-redaction-of-state-is-refused-under-retention.md) | fixed |
 | [A lost join got a false 403](bugs/a-lost-join-got-a-false-403.md) | fixed in part |
 | [Our own lost join was taken for a kick](bugs/a-lost-join-was-taken-for-a-kick.md) | fixed |
 | [A redacted event is still judged by its content (open)](bugs/a-redacted-event-is-still-judged-by-its-content.md) | no time |

@@ -268,7 +268,29 @@ If that head is still there, its branch is searched and our last event is recove
 
 Most of these runs shared a busy machine. A shorter pause alone only made the search more frequent. Each lagging peer's branch leads back to an old event of ours, which is nearly always an ancestor of our join.
 To show that took ten pages of twenty for each such peer, which probably outlasted the 0.6 s that we allowed. Now only the resident's own branch is traced. For any other it is enough that the resident has the event, as it already was for the rest of a branch.
-The margin was still thin: the slowest of the last five runs left about 0.1 s. All peers now [share one walk from our join](bugs/each-lagging-peer-had-our-join-traced-again.md), and it is thin still.
+The margin was still thin: the slowest of the last five runs left about 0.1 s. All peers now [share one walk from our join](bugs/each-lagging-peer-had-our-join-traced-again.md), and that left it thin. [The next section](#one-round-of-questions) mends it.
+
+## One round of questions
+
+In CI, `chaos-short` once heard a first send after 3.01 s, of which 2.37 s were catching up. Its log was not kept, so we played the same faults with eight empty disks, and read where each server's time went.
+
+| | cost | now |
+|---|---|---|
+| Each peer whose heads we lacked was pulled from, one after another, though in a busy room those heads were on their way. So was each peer with an old head, which no pull brings. | 0.1 s for each peer | The heads are first fetched and sorted, from all peers at once. The wait for a peer ends as soon as its new ones are here. |
+| An old head ended the first attempt. A pause followed, and then every peer was asked and pulled from again. | 0.5 to 0.7 s, and more as the pause grows | Its branch is searched at once, while that peer alone is asked again. Whichever answers first ends the wait. |
+| The walk from our join began only after a first page of the branch. | a round trip | It begins with the head's own depth, so for a peer that merely lags it is all that is needed. |
+| An old head that was our own was always recovered. | seconds | Only if the resident does not show it to be behind our join. |
+
+To begin the search at the first attempt had failed before, since peers had caught up long before it ended. Racing the two keeps both gains. Nothing is signed on less than before:
+each peer that answers must still have named heads which we hold, or have had its old branch searched.
+
+| time to catch up, by turns on a busy machine | before | after |
+|---|---|---|
+| `chaos-short`, seed 1 | CHAOSOLD s | CHAOSNEW s |
+| `fanout-gaps`, seeds 1 and 2, two servers each | 1.96, 1.22, 1.01, 1.08 s | 0.70, 0.88, 0.65, 0.67 s |
+| eight empty disks, the five that are not named below | 0.40, 0.55, 1.33, 1.43, 1.61 s | 0.39, 0.32, 0.60, 0.60, 1.25 s |
+
+The four changes were measured only together. The run of 2.37 s did not recur on either build. With eight disks, the other three took 1.1, 5.5 and 8.4 s before, and 5.1, 5.4 and 7.6 s after. The slow ones waited for a peer that was cut off, which alone may have our last event (ruling 13).
 
 ## When every peer says that it is not in the room
 

@@ -26,4 +26,4 @@ The hold ends when the gap closes, expires or is given up as lost. Lost is what 
 
 ## What it leaves
 
-The current state is not withheld, since the room cannot be used without it. A topic that we hold, and that was redacted during the absence, is shown until that is fetched.
+The current state is not withheld as a whole, since the room cannot be used without it. [What the resident gives stripped is](withheld-state.md).

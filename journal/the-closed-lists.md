@@ -8,7 +8,7 @@ The decisions have their own files: [derived states](derived-states.md), [disput
 
 ## Rows that stay
 
-A reader who wrote none of the code checked each reason. Three did not hold as first written, and what could be cured of them is now among the unfinished rows. Those of the second half still have their expected failures, and are not yet among [the limits](../docs/design.md#the-limits) unless one is named.
+A reader who wrote none of the code checked each reason. Three did not hold as first written, and what could be cured of them is now among the unfinished rows. All are among [the limits](../docs/design.md#the-limits), and those that had an expected failure now have a test of the outcome.
 
 | outcome | why no rule can do better |
 |---|---|
@@ -31,6 +31,10 @@ A reader who wrote none of the code checked each reason. Three did not hold as f
 | A postdated message is news. | It looks like an honest one from the other side of our join (P2, P12). |
 | A message's redaction that crosses a demotion applies where it came first. | No client can undo a redaction (ruling 25). |
 | A call's encrypted signalling marks the room as read. | It is the same bytes as a message. |
+| A redaction of state stays where it came first, if the parent that would show whether a removal crossed it is lost. | To void it would show again what may have been redacted in time (P8). A gap that is filled now decides. |
+| A later Synapse rejects a redacted restricted join in version 8. | That version's rules demand it. [Wade servers now agree](bugs/a-redacted-join-in-version-8-splits-the-members.md). |
+| The resident can show an invented user's receipt under partial state. | Complement demands its omitted members' receipts. [Others' now wait](receipts-under-partial-state.md). |
+| A redaction in purged history stays undone after an early import, if Synapse's database is gone. | No copy of it is left here. [All other rows that early builds hid are mended](bugs/an-import-undid-redactions.md). |
 
 ## Rows that are unfinished
 
@@ -38,12 +42,10 @@ A reader who wrote none of the code checked each reason. Three did not hold as f
 |---|---|
 | Walks that end at a bound | `Descent::Unknown` is not split. `MAX_REPLAYED`, `ASKED_FOR_AN_ACL`, `MOST_FETCHED`, `FEWEST_ASKED` and three uses of `MOST_DERIVED` [still decide](beyond-the-bounds.md). |
 | Guessed states | They are gone after our join. Beside it they remain, and settle by a timer. |
-| A redaction of state | It can still apply on some servers only, where a gap hides whether a removal crossed it. |
 | A witness's list of servers | It is asked for once, just after the join. |
-| Redactions | One of state that nobody pushes or cites is missed under retention. The current state is not withheld during an unfetched absence. A whole copy of old state that comes unasked is taken. |
+| Redactions | [Three ways to miss one of state are closed](withheld-state.md). A member's name from before an unfetched absence is still shown, and so is what a resident gives whole because it has missed the redaction. |
 | A slow clock's message that misses a sync | Ruling 34 is not built. |
 | A write that the disk drops unnoticed | The old page is whole and valid, but a tree of checksums would show it. That is a cost, and no impossibility. |
-| Not begun | A redacted restricted join in version 8. Invented users' receipts under partial state. Rows that early builds hid. |
 | Messages that never reached a dozen plain peers | [It did not recur](what-was-withheld-is-still-owed.md) in six runs. Three losses with the same signs are fixed. |
 
 ## What the fixes broke
@@ -54,10 +56,10 @@ Every package passed its own tests. These showed only once all were merged, or w
 |---|---|---|
 | Asking about every invite ended true ones: on an ACL's 403, and on a restored server's. | a trial on real servers | Fixed. |
 | Remembering a silence hid a healthy server's rooms behind one slow room. | the same | Fixed. |
-| Keeping a bridge's order makes its next event wait 36 s after three bad ones, where it waited 0.8. | the same | Open. |
+| Keeping a bridge's order makes its next event wait 36 s after three bad ones, where it waited 0.8. | the same | [Fixed](appservices.md#news-after-bad-events). |
 | Without second-hand keys, today's setting stood in for a stricter old one, and opened history. | a new seed | Fixed. |
 | Without them, a ban by a server that we cannot reach closes nothing. | a new seed | [Fixed](attested-changes.md). |
-| Joining again past a gap that Synapse had purged left our messages uncited. | two stories | Fixed, unless the resident does not take them within a minute. |
+| Joining again past a gap that Synapse had purged left our messages uncited. | two stories | [Fixed](derived-states.md). |
 | Withholding blank copies cut Synapse off behind an event that it cannot store. | a test against Synapse | Fixed. |
 
 Three of these come from a rule that made the server believe less. Whatever it then leaves out must still close what it would have closed.

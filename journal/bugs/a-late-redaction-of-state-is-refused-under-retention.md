@@ -4,6 +4,6 @@
 
 **The cause.** By reading, `is_too_old` takes the redaction for any old message, though we hold its target.
 
-**The fix.** A redaction has not expired while we still show the content of the state event that it names. One that nobody pushes to us, and that no new event cites, is still not found: nothing walks an expired branch.
+**The fix.** A redaction has not expired while we still show the content of the state event that it names. One that nobody pushes to us is found by [a walk of its branch](../withheld-state.md#a-redaction-on-an-expired-branch).
 
 **The test.** `a_redaction_of_state_applies_however_late_it_comes`.

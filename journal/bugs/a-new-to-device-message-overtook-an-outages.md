@@ -9,4 +9,4 @@
 **The fix.** Before any EDU, its sender's earlier ones that were put aside are offered in order, until two have failed. That costs up to two requests for each transaction, for as long as a sender has such EDUs.
 A message that the peer refuses while it takes later ones [is still overtaken](../edu-queue.md#what-cannot-be-kept), and so is one if the peer recovers between those two requests.
 
-**The test.** `messages_stay_in_order_after_a_peer_has_failed_on_all_of_them`. `an_edu_that_is_put_aside_is_not_overtaken_by_its_senders_next` is expected to fail.
+**The test.** `messages_stay_in_order_after_a_peer_has_failed_on_all_of_them`. `an_edu_that_is_put_aside_is_overtaken_by_its_senders_next` tests the limit that is left.

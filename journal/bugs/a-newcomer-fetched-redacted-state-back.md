@@ -15,4 +15,4 @@ If such state does come whole, the last 2,000 events of history are fetched, wit
 That history is fetched however long it is, and the state is flagged meanwhile. If it is lost or has expired, the event passes for redacted. The price is that a witness which blanks old state can have us fetch that history.
 The tests are `a_newcomer_shows_no_redacted_topic_though_its_own_server_has_missed_the_redaction` and `a_topic_that_only_a_witness_has_blanked_is_shown_once_history_has_no_redaction`.
 
-**What is left.** A whole copy that comes unasked, as in a state or from our resident, is taken as before.
+**A third.** A whole copy that comes unasked [is withheld](../withheld-state.md).

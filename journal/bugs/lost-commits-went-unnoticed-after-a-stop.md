@@ -19,4 +19,4 @@ know, and they are heard already: [a peer that has our lost events, and a client
 We tried to assume the loss, and discard the one-time keys at any start on a folder without a note. That brought no commit back. It took the keys of
 every offline device after an import from Synapse, after an upgrade, and at each start of a container whose folder does not last. Other devices then upload more,
 until they forget the private halves of keys that are in use. So it harmed those who follow the guide, for the sake of replication that the guide forbids, and we took it out.
-`no_key_is_given_twice_though_no_process_and_no_folder_knows_of_the_loss` is expected to fail.
+`a_key_is_given_twice_if_no_process_and_no_folder_knows_of_the_loss` tests that limit (P7).

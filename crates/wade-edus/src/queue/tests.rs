@@ -163,12 +163,11 @@ async fn a_user_with_one_refused_edu_does_not_wait_for_one_with_many() {
 
 /// A peer that will take the first in an hour cannot be told from one that never will.
 #[tokio::test]
-#[should_panic(expected = "known issue: an EDU that a peer refuses alone is overtaken")]
-async fn an_edu_that_is_put_aside_is_not_overtaken_by_its_senders_next() {
+async fn an_edu_that_is_put_aside_is_overtaken_by_its_senders_next() {
     let folder = TempDir::new().unwrap();
     let queue = open(&folder).await;
     add(&queue, vec![durable(None, "first"), durable(None, "second")]).await;
     queue.put_aside(peer(), &queue.next_few(peer(), 1).await.unwrap()).await.unwrap();
     let next = texts(&queue.next(peer()).await.unwrap());
-    assert!(next != ["second"], "known issue: an EDU that a peer refuses alone is overtaken");
+    assert_eq!(next, ["second"]);
 }

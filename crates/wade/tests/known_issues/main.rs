@@ -59,8 +59,6 @@ fn play(name: &str) {
 }
 
 known_issues! { reviews:
-    a_delegate_blanks_a_message_for_good
-        => "plain servers keep the message without its content",
     a_silent_delegate_delays_a_message
         => "the message waited for the silent delegate",
     an_invite_waits_for_full_state
@@ -92,9 +90,9 @@ fixed! { blank_copies:
     a_newcomers_first_message_reaches_a_synapse_that_missed_an_earlier_one,
 }
 
-known_issues! { joins_lost_with_their_witness:
-    a_message_reaches_synapse_though_its_join_was_lost
-        => "Sam lacks the message under the lost join",
+fixed! { limits:
+    a_delegate_blanks_a_message_for_good,
+    synapse_hears_a_new_join_but_no_message_under_a_lost_one,
 }
 
 fixed! { lost_targets:
@@ -139,11 +137,6 @@ fixed! { restores:
     a_room_that_was_left_after_the_backup_stays_left_among_plain_peers,
 }
 
-known_issues! { everyday_use:
-    a_redacted_join_in_version_8_does_not_split_the_members
-        => "s later the newcomer lacks the members",
-}
-
 fixed! { as_root:
     an_unsigned_transaction_does_not_fill_the_data_folder,
     lost_commits_are_noticed_after_restored_was_run_as_root,
@@ -185,6 +178,7 @@ fixed! { disks:
 
 fixed! { interop:
     messages_after_synapses_purge_arrive_in_a_silent_room,
+    messages_under_anothers_arrive_after_synapses_purge,
     a_message_after_synapses_purge_arrives,
     no_member_event_cuts_off_synapse_on_postgresql,
     a_real_client_stops_showing_what_was_withdrawn,

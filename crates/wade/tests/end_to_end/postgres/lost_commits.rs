@@ -142,14 +142,14 @@ async fn no_key_is_given_twice_though_every_process_ended_before_the_loss() {
     scene.is_as_after_a_restore(&scene.active).await;
 }
 
+/// The database is the same bytes with and without the lost claim (P7).
 #[tokio::test]
-#[should_panic(expected = "known issue: lost commits pass for a restart")]
-async fn no_key_is_given_twice_though_no_process_and_no_folder_knows_of_the_loss() {
+async fn a_key_is_given_twice_if_no_process_and_no_folder_knows_of_the_loss() {
     let mut scene = Scene::new().await;
     scene.active.stop().await;
     scene.lose_commits();
     let again = scene.claim(&scene.active.second_process().started().await).await;
-    assert!(again.is_null(), "known issue: lost commits pass for a restart");
+    assert!(!again.is_null());
 }
 
 #[tokio::test]

@@ -339,9 +339,9 @@ async fn a_redaction_that_a_filter_hides_still_lowers_the_counts() {
     assert_eq!(sync["rooms"]["join"][room]["unread_notifications"]["highlight_count"], 0);
 }
 
+/// It is the same bytes as a message, and to send one marks the room as read. That is among the design's limits.
 #[tokio::test]
-#[should_panic(expected = "known issue: encrypted signalling marks a room as read")]
-async fn a_calls_encrypted_signalling_marks_no_mention_as_read() {
+async fn a_calls_encrypted_signalling_marks_the_room_as_read_as_a_message_does() {
     let scene @ Scene { room, bob, .. } = &Scene::new().await;
     bob.send(room, "org.matrix.msc4143.rtc.member", json!({ "call_id": "" })).await;
     scene.mention().await;
@@ -350,11 +350,7 @@ async fn a_calls_encrypted_signalling_marks_no_mention_as_read() {
     let keys = json!({ "algorithm": "m.megolm.v1.aes-sha2", "ciphertext": "The call's next keys" });
     bob.send(room, "m.room.encrypted", keys).await;
 
-    assert_eq!(
-        unread(bob, room).await,
-        [1, 1],
-        "known issue: encrypted signalling marks a room as read"
-    );
+    assert_eq!(unread(bob, room).await, [0, 0]);
 }
 
 #[tokio::test]

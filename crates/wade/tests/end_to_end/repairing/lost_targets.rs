@@ -76,9 +76,9 @@ async fn a_peer_is_given_the_target_of_a_redacted_redaction_and_never_its_reason
     }
 }
 
+/// No route names its target, and no hash can prove one (P10).
 #[tokio::test]
-#[should_panic(expected = "known issue: a stripped redaction that gave a reason is not applied")]
-async fn a_redaction_that_gave_a_reason_is_applied_though_it_comes_stripped() {
+async fn a_stripped_redaction_that_gave_a_reason_applies_to_nothing_and_holds_nothing_up() {
     let world = World::new();
     let ((hub, gate), away) =
         tokio::join!(world.gated(crate::harness::Speaks::PlainMatrix), world.wade());
@@ -102,14 +102,12 @@ async fn a_redaction_that_gave_a_reason_is_applied_though_it_comes_stripped() {
         });
     }
     redact(&ada, room, &secret, json!({ "reason": "A slip" })).await;
+    let after = ada.say(room, "Afterwards").await;
 
     bob.join(room, hub.name()).await;
 
-    let is_hidden = async || {
-        bob.get(&format!("/rooms/{room}/messages?dir=b&limit=50")).await.ok();
-        (bob.event(room, &escape(&secret)).await.body["content"] == json!({})).then_some(())
-    };
-    let applied = eventually("the redaction is applied", is_hidden);
-    let applied = tokio::time::timeout(std::time::Duration::from_secs(8), applied).await;
-    applied.expect("known issue: a stripped redaction that gave a reason is not applied");
+    converge(&bob, &ada, room).await;
+    let history = crate::joining::scroll_back(&bob, room).await;
+    assert!(history.contains(&"Secret".to_owned()) && history.len() == 2, "{history:?}");
+    bob.event(room, &escape(&after)).await.ok();
 }
