@@ -74,8 +74,8 @@ mod view;
 mod writer;
 
 pub use wade_store::rooms::{
-    ClientTransaction, Display, HistoryIndex, LogIndex, Mark, MembershipRecord, OutboxIndex,
-    Outside, PackedEvent, StateBefore,
+    ClientTransaction, Display, HistoryIndex, KnownHashes, LogIndex, Mark, MembershipRecord,
+    OutboxIndex, Outside, PackedEvent, StateBefore,
 };
 
 #[cfg(all(fuzzing, not(test)))]
@@ -118,6 +118,7 @@ pub use self::{
         Absence, Access, CommonDescendant, Cut, Disclosed, Excerpt, GapReach, HeadStatus,
         HistoryPage, HistorySince, Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp,
         Missed, Order, Outgoing, Scroll, Shown, StateAccess, StateIds, SynapseScroll, View,
-        WalkBack, precheck::Precheck,
+        WalkBack,
+        precheck::{AllowedStandpoints, Precheck},
     },
 };
