@@ -286,7 +286,7 @@ each peer that answers must still have named heads which we hold, or have had it
 
 | time to catch up, by turns on a busy machine | before | after |
 |---|---|---|
-| `chaos-short`, seed 1 | CHAOSOLD s | CHAOSNEW s |
+| `chaos-short`, seed 1 | 0.92, 0.75, 0.84 s | 0.71, 0.44, 0.61 s |
 | `fanout-gaps`, seeds 1 and 2, two servers each | 1.96, 1.22, 1.01, 1.08 s | 0.70, 0.88, 0.65, 0.67 s |
 | eight empty disks, the five that are not named below | 0.40, 0.55, 1.33, 1.43, 1.61 s | 0.39, 0.32, 0.60, 0.60, 1.25 s |
 
