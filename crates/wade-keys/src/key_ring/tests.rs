@@ -2,6 +2,7 @@
 
 mod attacks;
 mod limits;
+mod own_memberships;
 mod storms;
 
 use std::{
