@@ -71,6 +71,7 @@ is the machine's load average.
 - [The keys of dead servers](keys-of-dead-servers.md)
 - [Witnesses are never counted](whose-word-counts-for-a-key.md)
 - [A second-hand key gives no power](second-hand-keys.md)
+- [A change that a witness has closes, though it does not count](attested-changes.md)
 - [A state that a witness disputes is flagged, and the history decides](disputed-states.md)
 - [Of two pasts, the first stands](two-pasts.md)
 - [One way in for a peer's events](one-way-in.md)
@@ -100,6 +101,7 @@ is the machine's load average.
 - [A server that is behind must get cheaper for each event](falling-behind.md)
 - [A storm needs more delegates than six small witnesses](the-storm.md)
 - [What the promises come to at full size](runs-at-full-size.md)
+- [Where the main job's time goes](where-the-time-goes.md)
 - [A gap of any length closes](long-gaps.md)
 - [A pushed backlog waits on disk, and is taken in order](the-spool.md)
 - [One budget of memory, and few threads](one-budget-of-memory.md)
