@@ -202,6 +202,13 @@ impl Transaction for rusqlite::Transaction<'_> {
         Ok(())
     }
 
+    fn insert_each(&mut self, sql: &'static str, each: &[Vec<Value>]) -> Result<()> {
+        let mut statement = self.prepare_cached(sql)?;
+        Ok(each
+            .iter()
+            .try_for_each(|params| statement.execute(params_from_iter(params)).map(drop))?)
+    }
+
     fn query(&mut self, sql: &'static str, params: &[Value]) -> Result<Vec<Vec<Value>>> {
         query(self, sql, [params])
     }
