@@ -73,7 +73,7 @@ Alone, this took a resync's signatures from 13.7 s to about 5. An eighth of that
 Most volunteers' processors have AVX2 and no IFMA. Its multiplier takes 32 bits, so a number has ten limbs, and doubling in four lanes would gain next to nothing on dalek.
 But with a table for each point, a check is 61 to 93 additions of seven multiplications, where doubling takes some 3,400 multiplications. That serves the eight lanes as well.
 
-The tables are affine, and made in four lanes. A key earns one of 16 KiB at its 4th use, which still needs 12 doublings, and larger ones at its 128th and 2,048th.
+The tables are affine, and made in four lanes. A key earns one of 16 KiB at its 4th use, which still needs 12 doublings, and larger ones at its 256th and 3,072nd.
 Only three or more signatures in a row count as uses, so live events push no table out. A key without a table goes as before. All sums of one call share an inversion.
 
 400,000 equations, Zipf over 2,400 keys, in the order of a resync and with the making of tables, but without SHA-512. It was a test build, on one busy processor that has both:

@@ -49,6 +49,9 @@ const SEEDER_WAIT: Duration = Duration::from_secs(1);
 /// on their way. On a saturated core it then gets little done.
 const PACKING_YIELDS_FOR: Duration = Duration::from_secs(3);
 
+/// On a busy processor each turn begins with a wait, which is as long as one chunk takes.
+const PACKED_IN_A_TURN: usize = 8;
+
 /// Those that this server made, and those that it fetched. Cheap to clone.
 #[derive(Clone)]
 pub struct Snapshots(Arc<Shared>);
@@ -142,9 +145,9 @@ impl Snapshots {
     /// Keeps ahead of the newcomers, whose link would otherwise wait for each chunk. One that fails here is
     /// tried again when it is asked for.
     async fn pack_all(self, room: Room, chunk_file: Weak<ChunkFile>, plan: Arc<Plan>) {
-        for digest in plan.chunks() {
+        for some in plan.chunks().chunks(PACKED_IN_A_TURN) {
             let Some(chunk_file) = chunk_file.upgrade() else { break };
-            if self.pack(&room, &chunk_file, plan.clone(), digest).await.is_err() {
+            if self.pack(&room, &chunk_file, plan.clone(), some.to_vec()).await.is_err() {
                 break;
             }
         }
@@ -165,7 +168,7 @@ impl Snapshots {
         };
         match plan {
             Some(plan) if !chunk_file.has(digest) => {
-                self.pack(room, &chunk_file, plan, digest).await?
+                self.pack(room, &chunk_file, plan, vec![digest]).await?
             }
             _ => time::timeout(SEEDER_WAIT, chunk_file.awaits(digest)).await.unwrap_or_default(),
         }
@@ -177,17 +180,20 @@ impl Snapshots {
         room: &Room,
         chunk_file: &Arc<ChunkFile>,
         plan: Arc<Plan>,
-        digest: Digest,
+        mut digests: Vec<Digest>,
     ) -> Result<()> {
         let turn = self.0.workbench.clone().lock_owned().await;
+        digests.retain(|&digest| !chunk_file.has(digest));
+        if digests.is_empty() {
+            return Ok(());
+        }
         let (identity, chunk_file, id) =
             (self.0.identity.clone(), chunk_file.clone(), room.id().to_owned());
         let view = room.view();
         let pack = move || {
             let _turn = turn;
-            if !chunk_file.has(digest)
-                && let Some(events) = plan.events_of(&view, digest)?
-            {
+            for digest in digests {
+                let Some(events) = plan.events_of(&view, digest)? else { continue };
                 let name = chunk::Name { room: &id, snapshot: plan.id, digest };
                 chunk_file.put(digest, &chunk::seal(name, &events, &identity)?)?;
             }

@@ -58,11 +58,14 @@ impl Table for Multiples {
 }
 
 /// The digits in base `2^width`, lowest first, each at most half the base from zero.
+#[inline]
 pub(super) fn signed_digits(scalar: &Scalar, width: usize) -> impl Iterator<Item = isize> {
-    let byte = |index| isize::from(scalar.as_bytes().get(index).copied().unwrap_or(0));
+    let mut bytes = [0; 36];
+    bytes[..32].copy_from_slice(scalar.as_bytes());
     let base = 1 << width;
     (0..).step_by(width).scan(0, move |carry, bit: usize| {
-        let window = byte(bit / 8) | byte(bit / 8 + 1) << 8 | byte(bit / 8 + 2) << 16;
+        let window = bytes.get(bit / 8..).and_then(<[u8]>::first_chunk);
+        let window = window.map_or(0, |&it| i32::from_le_bytes(it) as isize);
         let digit = (window >> (bit % 8) & (base - 1)) + *carry;
         *carry = isize::from(digit > base / 2);
         Some(digit - *carry * base)

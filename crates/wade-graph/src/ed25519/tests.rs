@@ -114,7 +114,7 @@ fn every_way_comes_to_the_point_that_dalek_does_while_a_key_earns_its_tables() {
     let edges = [&runs.map(Scalar::from_bytes_mod_order)[..], &[-Scalar::ONE]].concat();
     for torsion in 0..8 {
         let keys = [100, 200].map(|seed| Signer::new(seed + torsion as u64, torsion).key());
-        for length in 1..90 {
+        for length in 1..96 {
             let mut scalar = || match edges.get(random.random_range(0..40)) {
                 Some(&edge) => edge,
                 None => scalar(&mut random),

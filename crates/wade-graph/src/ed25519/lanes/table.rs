@@ -68,7 +68,8 @@ impl Table {
     #[target_feature(enable = "avx2")]
     pub(super) fn of(encoding: &[u8; 32], shape: Shape) -> Self {
         let (count, length) = (shape.digits().div_ceil(shape.stride), shape.row_length());
-        let (mut unit, mut points) = (Point::decode(encoding), Vec::new());
+        let (mut unit, mut points) =
+            (Point::decode(encoding), Vec::with_capacity(count.div_ceil(4) * length));
         let mut units = unit;
         for row in 0..count.next_multiple_of(4) {
             unit = unit.doubled(if row > 0 { shape.width * shape.stride } else { 0 });
@@ -86,19 +87,21 @@ impl Table {
         Self { shape, rows: rows.into() }
     }
 
-    /// What each digit of `scalar` stands for, lowest first. Each is asked for from memory, so that
+    /// Gives `put` each place of `scalar`, and what its digit stands for. Each is asked for from memory, so that
     /// the misses of a cold table overlap.
+    #[inline]
     #[target_feature(enable = "avx2")]
-    pub(super) fn terms(&self, scalar: &Scalar) -> impl Iterator<Item = Term<'_>> {
-        let shape = self.shape;
-        let rows = self.rows.chunks_exact(shape.row_length());
-        let rows = rows.flat_map(move |row| std::iter::repeat_n(row, shape.stride));
-        rows.zip(signed_digits(scalar, shape.width)).take(shape.digits()).map(|(row, digit)| {
-            let addend = digit.unsigned_abs().checked_sub(1).map_or(&IDENTITY, |it| &row[it]);
-            _mm_prefetch::<_MM_HINT_T1>(ptr::from_ref(&addend.y_plus_x).cast());
-            _mm_prefetch::<_MM_HINT_T1>(ptr::from_ref(&addend.two_d_t).cast());
-            (addend, digit < 0)
-        })
+    pub(super) fn look_up<'a>(&'a self, scalar: &Scalar, mut put: impl FnMut(usize, Term<'a>)) {
+        let (shape, mut digits) = (self.shape, signed_digits(scalar, self.shape.width));
+        for (nth, row) in self.rows.chunks_exact(shape.row_length()).enumerate() {
+            let places = nth * shape.stride..shape.digits().min((nth + 1) * shape.stride);
+            for (place, digit) in places.zip(&mut digits) {
+                let addend = row.get(digit.unsigned_abs().wrapping_sub(1)).unwrap_or(&IDENTITY);
+                _mm_prefetch::<_MM_HINT_T1>(ptr::from_ref(&addend.y_plus_x).cast());
+                _mm_prefetch::<_MM_HINT_T1>(ptr::from_ref(&addend.two_d_t).cast());
+                put(place, (addend, digit < 0));
+            }
+        }
     }
 }
 
@@ -108,8 +111,8 @@ impl busy::Table for Table {
     /// These take 16, 176 and 512 KiB.
     const STEPS: [(u32, Shape); 3] = [
         (4, Shape { width: 4, stride: 4 }),
-        (128, Shape { width: 6, stride: 1 }),
-        (2048, Shape { width: 8, stride: 1 }),
+        (256, Shape { width: 6, stride: 1 }),
+        (3072, Shape { width: 8, stride: 1 }),
     ];
 
     fn size_in_bytes(&self) -> usize {

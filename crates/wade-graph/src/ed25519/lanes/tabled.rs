@@ -33,12 +33,8 @@ impl<'a, const N: usize> Terms<'a, N> {
         let (shape, nothing) = (equations[0].2.shape, [(&IDENTITY, false); N]);
         let mut terms = Self { shape, of_key: [nothing; _], of_base: [nothing; _] };
         for (lane, (equation, _, table)) in equations.iter().enumerate() {
-            for (place, (addend, less)) in terms.of_key.iter_mut().zip(table.terms(&equation.k)) {
-                place[lane] = (addend, !less);
-            }
-            for (place, term) in terms.of_base.iter_mut().zip(base.terms(&equation.s)) {
-                place[lane] = term;
-            }
+            table.look_up(&equation.k, |place, (it, less)| terms.of_key[place][lane] = (it, !less));
+            base.look_up(&equation.s, |place, term| terms.of_base[place][lane] = term);
         }
         terms
     }
