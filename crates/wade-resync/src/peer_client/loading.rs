@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use futures_util::future;
 use ruma::{OwnedEventId, ServerName};
 use wade_graph::{
-    EventHash, Listed, OwnMembership, PackedPdu, Subtree, Unverified, Verified, VerifiedMembership,
+    Digest, EventHash, Listed, OwnMembership, PackedPdu, Unverified, Verified, VerifiedMembership,
 };
 use wade_keys::{
     WayIn,
@@ -59,13 +59,13 @@ struct Batch {
 }
 
 impl PeerClient {
-    /// Gives the members that the room could not hold.
+    /// Gives the members that the chunk lists, which are yet to be [gathered](wade_rooms::Room::gather).
     pub(super) async fn load(
         &self,
         chunk_file: Arc<ChunkFile>,
-        Subtree { prefix, digest }: Subtree,
+        digest: Digest,
         loading: &Loading,
-    ) -> Result<Vec<EventHash>> {
+    ) -> Result<MemberBatch> {
         let open = move || chunk_file.get(digest).map(|sealed| chunk::open(&sealed?));
         let reader = self.clients.verifier.run_in_background(open).await?;
         let reader = reader.ok_or_else(|| malformed(&self.server))?;
@@ -92,9 +92,7 @@ impl PeerClient {
             };
             (haul, next) = future::try_join(holding, self.next_batch(rest, loading)).await?;
         }
-        let lacking = self.room.gather(prefix, haul).await?;
-        tracing::debug!(room = %self.room.id(), lacking = lacking.len(), "gathered a chunk");
-        Ok(lacking)
+        Ok(haul)
     }
 
     /// `None` at the chunk's end.

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures_util::{FutureExt, StreamExt, TryStreamExt, future, stream};
+use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future, stream};
 use ruma::OwnedEventId;
 use tokio::{
     sync::{Semaphore, mpsc},
@@ -27,8 +27,10 @@ use super::{
 use crate::failure::{Failure, Result};
 
 /// Each has one batch with the room's writer while its next is checked. Most chunks have few, and
-/// spend as long in waiting for commits as in being checked (journal/the-resync.md).
-const LOADED_AT_ONCE: usize = 6;
+/// spend longer in waiting for commits than in being checked (journal/what-the-state-costs.md).
+const LOADED_AT_ONCE: usize = 8;
+/// Gathering a chunk's members is little work, but waits for another commit.
+const GATHERED_AT_ONCE: usize = 32;
 /// Each holds the names of its signers, and a state source may list thousands of chunks.
 const AWAITING_KEYS_AT_ONCE: usize = 256;
 
@@ -131,9 +133,19 @@ impl PeerClient {
                 }
             }
         };
+        let load = |Subtree { prefix, digest }| {
+            self.load(download.chunk_file.clone(), digest, loading).map_ok(move |it| (prefix, it))
+        };
+        let gather = |(prefix, members)| async move {
+            let lacking = self.room.gather(prefix, members).await?;
+            tracing::debug!(room = %self.room.id(), lacking = lacking.len(), "gathered a chunk");
+            Ok(lacking)
+        };
         let storing = stream::poll_fn(|context| readied.poll_recv(context))
-            .map(|chunk| self.load(download.chunk_file.clone(), chunk, loading))
+            .map(load)
             .buffer_unordered(LOADED_AT_ONCE)
+            .map_ok(gather)
+            .try_buffer_unordered(GATHERED_AT_ONCE)
             .inspect(|_| stages.reach(Stage::Stored))
             .try_concat();
         // What came before a state source failed is still loaded: the next state source has mostly the same.

@@ -101,7 +101,7 @@ fn a_join_or_leave_that_is_not_parsed_is_allowed_exactly_if_the_rules_allow_it()
         let version = *RoomVersion::ALL.choose(random).unwrap();
         let is_open = json!({"m.federate": case.seed % 4 != 0});
         let mut model = Model::created(Oracle::new(version, Rules::Ruma), 1, is_open);
-        model.add(member(FOUNDER, FOUNDER, "join"));
+        let stored_join = model.add(member(FOUNDER, FOUNDER, "join"));
         let mut settings =
             vec![model.order[0].clone(), model.add(model.levels(FOUNDER, json!({})))];
         for rule in ["invite", "knock", "restricted", "public"] {
@@ -132,6 +132,7 @@ fn a_join_or_leave_that_is_not_parsed_is_allowed_exactly_if_the_rules_allow_it()
             let own = latest().find(|it| it.state_key() == Some(user)).filter(|_| random.random());
             let any = latest().take(2).choose(&mut random).filter(|_| random.random_ratio(1, 4));
             cited.extend(own.into_iter().chain(any).map(|it| it.id().to_owned()));
+            cited.extend(random.random_ratio(1, 6).then(|| stored_join.clone()));
             cited.shuffle(&mut random);
             let citations = Citations {
                 prev_events: vec![settings[..2].choose(&mut random).unwrap().clone()],
