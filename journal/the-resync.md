@@ -276,7 +276,7 @@ until six chunks were loaded at once.
 
 ## Whether it still stands
 
-Yes. Most figures here are from overloaded machines; [docs/performance.md](../docs/performance.md) has those from quiet
+Yes, and [what the state costs](what-the-state-costs.md) goes on from here. Most figures here are from overloaded machines; [docs/performance.md](../docs/performance.md) has those from quiet
 ones. With 60 million messages the source's scattered reads take full state to 97 s, which is not fixed.
 
 Two things were added. Wade and plain servers are asked in separate lanes: one failed request to a Wade resident used to

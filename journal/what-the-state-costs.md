@@ -64,6 +64,25 @@ Since a second-hand key proves no ban, every large room has some unproven events
 the whole state and its auth chain from disk, once for each parent of the join. That is why full state had come 1 to 2.5 s later.
 The writer already had a search from the other end, from each unproven event through what cites it. Both now use that one, and the pause is 0.02 s.
 
+## Waiting for turns
+
+Once checking was quick, a chunk spent longer waiting for its two commits than being checked, and the packer waited for a core before each chunk.
+So the second commit no longer takes one of the places for checking, and the packer does eight chunks in a turn.
+Neither has been timed by itself. Twelve places in place of six had gained nothing, on a machine that gave the newcomer 1.5 of its two cores.
+
+## All together
+
+| `lone-join` | load | full state, s | the newcomer's CPU, s |
+|---|---|---|---|
+| before | 12, 26 | 25.0, 26.4 | 32.6 in the second |
+| the packing is read | 59, 49 | 23.0, 22.4 | 30.3, 30.7 |
+| and the resident packs ahead, the end does not pause, and the first chunk is asked for 1.5 s sooner | 126 | 18.2 | 24.8 |
+| and chunks are paced at 11 MB/s, not 8 | 99 | 15.7 | 22.3 |
+| the same with AVX2 in place of IFMA | 144 | 20.0 | 27.7 |
+| with tables in eight lanes, the first screen in the feed, and a pause of 1 s or none | 75, 153, 125 | 16.9, 15.7, 16.2 | 24.3, 21.3, 24.3 |
+
+The shorter pause and the faster pace were not kept, so expect 1 to 3 s more than the last rows. `mute-senders` took 25.6 s before and after, since its link is the limit.
+
 ## What was not built
 
 **Storing a chunk as one block.** The rows of events take 0.6 s to insert, and the log and its checkpoints 0.75 s, which blocks would not save.
@@ -71,4 +90,24 @@ That is not worth another stored form.
 
 ## What failed
 
-**A shorter pause before the first chunk.** With 0.5 s in place of 2, and a faster pace, the median first screen of `storm-small` came after 2.7 s, against 1.7 and 1.9.
+**A shorter pause before the first chunk.** It is still 2 s, and now counts from the request for the manifest, which the rush delays by up to 1.3 s. Alone, even no pause
+made nothing later. But in `storm-small` the newcomers share one resident's uplink, and the first one's chunks are in the way of the next one's join:
+
+| by turns, seconds | returned, worst | heard, median | first screen, worst | full state, worst |
+|---|---|---|---|---|
+| 1 s | 0.93, 0.93 | 1.21, 1.21 | 1.01, 0.98 | 17.5, 19.3 |
+| 2 s | 0.78, 0.79 | 1.03, 1.12 | 0.80, 0.84 | 16.5, 16.7 |
+
+Only the resident knows whether others are joining, so a shorter pause would have to be its to grant.
+
+**A faster pace.** At 11 MB/s and 1 s, `storm-small` had full state after 17.4 and 18.7 s, against 17.4 and 16.1. A constant cannot suit both links.
+
+**Tables in eight lanes gained less in a server than in the test:** 2.7 s against 3.1. Making them took 0.9 s, and looking digits up through iterators 0.8.
+The larger tables are now earned later and the look-up is a plain loop, which has not been profiled since.
+
+## What stands in the way
+
+- **The pace.** Chunks get 8 MB/s less the resident's live traffic, or about 6, so their 58 MB take nearly 10 s. With 3 s before and 1.5 s after, 14 s is the least, whatever the processor.
+- **The writer** takes 4.5 s for the chunks, in no part over 0.8 s: the index of IDs, ordered maps of changes, the rows and the log.
+- **The first seconds and the live events** are about half of the newcomer's CPU.
+- **The last 1.5 s** are six round trips to witnesses, for the join's parents, and 0.6 s of re-authorization.
