@@ -29,6 +29,9 @@ This contradicts the outside case `a-redaction-that-crosses-a-demotion-splits-se
 what it applied, which the ruling forbids, or if the other applies a redaction that cites parents from before the demotion, which would let any former moderator erase the room's past.
 `a_redaction_that_crosses_its_senders_demotion_is_void_unless_full_state_has_applied_it` holds both orders of arrival to the outcome that we chose.
 
+**So does an author's own, under partial state.** In the audit's `partitions` (seed 98011) such a redaction had crossed its author's ban. Full state withdrew it as an evasion, and the text was readable again on that server alone.
+It takes no power, so it now stays. A banned user can thus blank their own messages on a server that is still joining, which clients there had done already.
+
 **No answer brings out a soft-failed message after our return (W108).** During a stay none did. An accomplice's join is such an answer, and cannot be told from an honest member's.
 Answers still count for an event that was only [held back](which-old-events-are-history.md) as old. Its new row no longer says which it was, so that takes a set of flags.
 

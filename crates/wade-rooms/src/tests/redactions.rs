@@ -105,12 +105,17 @@ fn a_topics_redaction_has_one_outcome_once_the_gap_before_its_senders_ban_is_fil
         let redaction = redact(&mut model, MALLORY, &fork[0]);
         let before_gap = [if crosses { fork[0].clone() } else { redaction.clone() }];
         let gap = model.add_after(message(FOUNDER, "Late"), &before_gap, &[]);
-        let parents = [fork[0].clone(), gap.clone()];
-        let ban = model.add_after(member(FOUNDER, MALLORY, "ban"), &parents, &[]);
-
         if is_first {
             server.push(&model, &redaction);
         }
+        // So a re-authorization from the ban does not begin before the redaction.
+        let last = (0..40).fold(fork[0].clone(), |last, _| {
+            let next = model.add_after(message(FOUNDER, "On"), &[last], &[]);
+            server.push(&model, &next);
+            next
+        });
+        let ban = model.add_after(member(FOUNDER, MALLORY, "ban"), &[last, gap.clone()], &[]);
+
         server.push(&model, &ban);
         server.give_up_on_missing();
         server.despair_of_states();
@@ -122,6 +127,27 @@ fn a_topics_redaction_has_one_outcome_once_the_gap_before_its_senders_ban_is_fil
 
         assert_eq!(is_redacted(&server, &fork[0]), !crosses, "it came first: {is_first}");
     }
+}
+
+#[test]
+fn a_redaction_of_ones_own_message_that_partial_state_has_applied_stays_though_it_crossed_a_ban() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    let start = model.order.len();
+    let others = model.add(message(FOUNDER, "Keep me"));
+    let fork = [model.add(message(MALLORY, "A slip"))];
+    let ban = model.sign_after(member(FOUNDER, MALLORY, "ban"), &fork, &[]);
+    let redactions = [&fork[0], &others].map(|target| redact(&mut model, MALLORY, target));
+    let ban = model.adopt(ban);
+    for id in model.order[start..start + 2].iter().chain([&ban]).chain(&redactions) {
+        server.push(&model, id);
+        server.fetch_all(&model);
+    }
+    assert!(is_redacted(&server, &fork[0]));
+
+    server.resync(&model);
+
+    assert_eq!([&fork[0], &others].map(|id| is_redacted(&server, id)), [true, false]);
 }
 
 #[test]

@@ -30,6 +30,7 @@ use crate::{
         heads::room_heads::Heads,
         saved::{Part, Saved},
     },
+    redactions::is_by_same_server,
 };
 
 /// So many auth events are tried for each event. Further ones are tried only once in vain against each current
@@ -92,7 +93,17 @@ impl Engine {
             && event.sender().server_name() != self.identity.server_name
             && !(meta.below_join && self.is_boundary_event(event))
             && !(row.log_index >= self.log.floor() && self.precedes_join(event))
-            && !(event.is_redaction() && self.is_shown_under_full_state(Some(row))))
+            && !(event.is_redaction() && self.is_beyond_recall(event, row)?))
+    }
+
+    /// Whether clients have applied `redaction` for good (ruling 25). One that a server makes of its own
+    /// message takes no power, so no better state has anything to say against it.
+    fn is_beyond_recall(&mut self, redaction: &Event, row: LogRow) -> Result<bool> {
+        let target = redaction.redacts(self.version).map(|id| self.buffer.find(&id)).transpose()?;
+        let target = target.flatten().map(|it| self.buffer.event(it)).transpose()?;
+        let is_own =
+            target.is_some_and(|it| it.state_key().is_none() && is_by_same_server(redaction, &it));
+        Ok(is_own && row.display != Display::Hidden || self.is_shown_under_full_state(Some(row)))
     }
 
     /// Spares a re-authorization the resolution of its `heads` for nearly every event.

@@ -24,9 +24,10 @@ struct Scene {
     dan: User,
     home: Server,
     hub: Server,
+    hubs_gate: Gate,
     authors_gate: Gate,
     bystanders_gate: Gate,
-    _rest: (World, [Server; 2], [Gate; 2]),
+    _rest: (World, [Server; 2], Gate),
 }
 
 impl Scene {
@@ -63,9 +64,20 @@ impl Scene {
             tokio::join!(ada.sees(&room, &message), dan.sees(&room, &message));
             bob.sees(&room, &ada.say(&room, "I will").await).await;
         }
-        let _rest = (world, [author, bystander], [gate, homes_gate]);
-        let scene =
-            Self { room, message, ada, bob, dan, home, hub, authors_gate, bystanders_gate, _rest };
+        let (hubs_gate, _rest) = (gate, (world, [author, bystander], homes_gate));
+        let scene = Self {
+            room,
+            message,
+            ada,
+            bob,
+            dan,
+            home,
+            hub,
+            hubs_gate,
+            authors_gate,
+            bystanders_gate,
+            _rest,
+        };
         assert_eq!(scene.content().await, json!({}));
         scene
     }
@@ -122,6 +134,7 @@ async fn a_message_gets_its_content_after_a_long_absence_though_its_own_server_f
     let mut scene = Scene::in_world(World::on_sqlite(), 1).await;
     scene.bob.leave(&scene.room).await;
     scene.is_stopped_for_a_month().await;
+    scene.hubs_gate.hold("/backfill/");
     scene.home.start().await;
     outlasts_a_refusal(&scene, async { _ = scene.bob.join(&scene.room, scene.hub.name()).await })
         .await;

@@ -104,12 +104,14 @@ async fn what_we_said_before_we_joined_again_reaches_a_witness_that_dropped_it_u
     converge(&bob, &ada, &room).await;
     let last = ada.say(&room, "Hello").await;
     bob.sees(&room, &last).await;
+    let join = member_event(&bob, &room).await;
+    lose_a_message(&author, &pen, &hub, &gate, &last).await;
     gate.invent("/v1/send/", json!({ "pdus": {} }));
     let said = bob.say(&room, "Anybody there?").await;
 
-    lose_a_message(&author, &pen, &hub, &gate, &last).await;
     ada.set_topic(&room, "Lathes").await;
     converge(&bob, &ada, &room).await;
+    assert_ne!(member_event(&bob, &room).await, join);
     let pushes = || gate.requests().iter().filter(|it| it.contains("/v1/send/")).count();
     let before = pushes();
     eventually("it has dropped more", async || (pushes() > before + 1).then_some(())).await;
