@@ -36,6 +36,7 @@ The state is then a function of the events held. When a parent is given up decid
   Now a resident that lacks a head of ours is sent a dummy event, and has a minute to take it. That event states a depth beyond the resident's heads: with its true depth Synapse fetched nothing, since it lay below the purge. To cite the old heads after the join instead would merge a stale state into the new one.
   That lost them still if another server's event was our head, or if the minute was not enough. Now any head counts. The dummy becomes a tip at the join, and repair offers it until the peer serves it.
   To put the join off until then would have let a resident that never takes it keep the room cut off.
+  The first is shown against Synapse. The test of the second passes on the older build too, where something else pushed them again; we did not find out what, or how often it would.
 - **One user joins again,** since the room still counts the others in.
 - **An older database keeps its told states.** To derive them anew would cut off all that follows a gap which has expired. Its outlived heads are kept behind their bridges as if they were parents of the missing parent.
 

@@ -9,6 +9,7 @@ The decisions have their own files: [derived states](derived-states.md), [disput
 ## Rows that stay
 
 A reader who wrote none of the code checked each reason. Three did not hold as first written, and what could be cured of them is now among the unfinished rows. All are among [the limits](../docs/design.md#the-limits), and those that had an expected failure now have a test of the outcome.
+The last four came later, and have had no such reader. The very last is among the known issues instead.
 
 | outcome | why no rule can do better |
 |---|---|
@@ -59,7 +60,7 @@ Every package passed its own tests. These showed only once all were merged, or w
 | Keeping a bridge's order makes its next event wait 36 s after three bad ones, where it waited 0.8. | the same | [Fixed](appservices.md#news-after-bad-events). |
 | Without second-hand keys, today's setting stood in for a stricter old one, and opened history. | a new seed | Fixed. |
 | Without them, a ban by a server that we cannot reach closes nothing. | a new seed | [Fixed](attested-changes.md). |
-| Joining again past a gap that Synapse had purged left our messages uncited. | two stories | [Fixed](derived-states.md). |
+| Joining again past a gap that Synapse had purged left our messages uncited. | two stories | [They now reach it](derived-states.md). If that takes over a minute, our next messages do not descend from them. |
 | Withholding blank copies cut Synapse off behind an event that it cannot store. | a test against Synapse | Fixed. |
 
 Three of these come from a rule that made the server believe less. Whatever it then leaves out must still close what it would have closed.
