@@ -98,3 +98,24 @@ fn the_late_parent_of_a_second_users_join_does_not_undo_a_ban_that_it_lacks() {
 
     assert!(has_in_its_state(&server, &model, &ban));
 }
+
+/// Its parent has only an assumed state, and that resident's word does not make it a head.
+#[test]
+fn a_shallow_join_through_a_resident_that_our_first_user_did_not_name_is_not_taken_for_refused() {
+    let mut model = room();
+    let fork = [model.add(message(FOUNDER, "The last in common"))];
+    (0..5).for_each(|_| drop(model.add(message(FOUNDER, "Ahead"))));
+    let (mut model, mut server) = joined_partially(model);
+    let join = model.add_after(member(BOB, BOB, "join"), &fork, &[]);
+    server.store_outliers(&model, model[&join].event.authorizers(model.oracle.version));
+    server.push(&model, &join);
+    server.fetch_all(&model);
+
+    assert!(!server.engine.count_join(&join, server_name!("unnamed")).unwrap());
+
+    assert!(!has_in_its_state(&server, &model, &join));
+    let answer = model.add(message(FOUNDER, "Welcome"));
+    server.push(&model, &answer);
+    server.fetch_all(&model);
+    assert!(has_in_its_state(&server, &model, &join));
+}

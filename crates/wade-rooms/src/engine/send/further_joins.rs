@@ -54,6 +54,14 @@ impl Engine {
                 }
                 Some(result)
             }
+            // Nothing speaks against it. It counts once it is cited, or its state is known.
+            Some((result, _))
+                if meta.below_join
+                    && result.verdict == Verdict::Accepted
+                    && self.join.is_partial() =>
+            {
+                return Ok(false);
+            }
             Some(_) => None,
             None if !is_trusted => return Ok(false),
             None if self.join.is_partial()
