@@ -62,6 +62,7 @@ is the machine's load average.
 
 - [A join runs its three waits side by side](the-joins-round-trips.md)
 - [The state comes in signed chunks](the-resync.md)
+- [A plain join is checked without being parsed, and the resident packs ahead](what-the-state-costs.md)
 - [The states of a join's parents come before all that needs them](the-joins-parents-first.md)
 - [A newcomer that is short of CPU must not fall further behind](a-newcomer-short-of-cpu.md)
 
@@ -70,6 +71,7 @@ is the machine's load average.
 - [The keys of dead servers](keys-of-dead-servers.md)
 - [Witnesses are never counted](whose-word-counts-for-a-key.md)
 - [A second-hand key gives no power](second-hand-keys.md)
+- [A change that a witness has closes, though it does not count](attested-changes.md)
 - [A state that a witness disputes is flagged, and the history decides](disputed-states.md)
 - [Of two pasts, the first stands](two-pasts.md)
 - [One way in for a peer's events](one-way-in.md)

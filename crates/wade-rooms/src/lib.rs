@@ -21,6 +21,7 @@
 //! whose parents we do not follow. There a peer must supply the state.
 
 mod ancestry;
+mod attested;
 mod blocking;
 mod by_server;
 mod cache;
@@ -74,14 +75,15 @@ mod view;
 mod writer;
 
 pub use wade_store::rooms::{
-    ClientTransaction, Display, HistoryIndex, LogIndex, Mark, MembershipRecord, OutboxIndex,
-    Outside, PackedEvent, StateBefore,
+    ClientTransaction, Display, HistoryIndex, KnownHashes, LogIndex, Mark, MembershipRecord,
+    OutboxIndex, Outside, PackedEvent, StateBefore,
 };
 
 #[cfg(all(fuzzing, not(test)))]
 pub use self::tests::play_random_room;
 pub use self::{
     ancestry::{Descent, long_walk::LongWalk},
+    attested::{Attested, AttestedChange},
     claimed_levels::{Claim, ClaimedLevels, HeardOnLevels},
     copy::{Difference, ListedState, RoomCopy},
     destinations::Destinations,
@@ -118,6 +120,7 @@ pub use self::{
         Absence, Access, CommonDescendant, Cut, Disclosed, Excerpt, GapReach, HeadStatus,
         HistoryPage, HistorySince, Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp,
         Missed, Order, Outgoing, Scroll, Shown, StateAccess, StateIds, SynapseScroll, View,
-        WalkBack, precheck::Precheck,
+        WalkBack,
+        precheck::{AllowedStandpoints, Precheck},
     },
 };
