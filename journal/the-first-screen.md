@@ -141,4 +141,5 @@ Its batches failed only after a second, and the room is closed, so nothing was s
 |---|---|
 | Ask a second server beside a late batch | Not built. It would save 0.6 s of the wait, and in a storm every batch is late. |
 | Sweep by `/backfill` in small rooms too | Not built. Plain peers do not expect it (ruling 10), and it brings no member events. |
-| **Ask a Wade witness for the feed** | Built. It needs only to hold the join, and gives those events with their member events in one round trip. |
+| Ask a Wade witness for the feed | It needs only to hold the join, and gives those events with their member events in one request. But its page came 0.1 s before the cut, and it was the one to be cut off. |
+| **Ask two, and go on with the quicker** | Built. The first message then comes half a second after the join, whichever server falls silent and whenever. |

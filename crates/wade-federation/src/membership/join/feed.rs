@@ -7,7 +7,11 @@
 
 use std::{collections::VecDeque, mem::take, pin::pin, sync::Arc, time::Duration};
 
-use futures_util::{Stream, StreamExt, future::join_all, stream};
+use futures_util::{
+    Stream, StreamExt,
+    future::{self, join_all},
+    stream,
+};
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName};
 use serde_json::value::RawValue;
 use tokio::{
@@ -48,6 +52,9 @@ const KEYS_WITHIN: Duration = Duration::from_millis(400);
 
 /// Most pages wait for the key of some server, and those waits must not add up.
 const PAGES_AHEAD: usize = 8;
+
+/// In place of a plain resident. The one whose first page comes first goes on, so a silent one costs nothing.
+const WITNESSES_ASKED: usize = 2;
 
 /// Pages that are being fetched and checked while the join is still under way. Dropping it ends that.
 pub(super) struct Feed(oneshot::Sender<Room>);
@@ -99,7 +106,8 @@ impl Feed {
                 .filter_map(|end| page_of_history(&peer_clients, &join, end))
                 .then(&check);
             let news =
-                pages(&peer_clients, &join, history_end.map(Part::News), Some(silent)).map(&check);
+                pages(&peer_clients, join.clone(), history_end.map(Part::News), Some(silent))
+                    .map(&check);
             let mut pages = Box::pin(stream::select(history, news.buffered(PAGES_AHEAD)));
             let (mut early, mut room) = (Vec::new(), room);
             let room = loop {
@@ -152,43 +160,51 @@ async fn page_of_history(clients: &PeerClients, join: &Signed, end: HistoryEnd) 
 /// Has a Wade witness feed us in place of the plain resident of `join`, if the room is busy. Otherwise the
 /// first message waits for a round trip for each generation of its ancestors, and for their member events.
 pub(super) async fn from_a_witness(
-    peer_clients: PeerClients,
+    clients: PeerClients,
     room: Room,
-    mut join: Signed,
+    join: Signed,
     fed: broadcast::Sender<OwnedRoomId>,
 ) -> Option<()> {
     let participation = room.status().log_end.participation();
     once_parents_are_wanted(&room).await?;
-    let mut witnesses =
-        witnesses_with(Extension::FastJoin, &peer_clients, &room, &join.server).await;
-    join.server = witnesses.next().await?;
+    let witnesses = witnesses_with(Extension::FastJoin, &clients, &room, &join.server).await;
+    let open = |server: OwnedServerName| {
+        let pages = pages(&clients, Signed { server: server.clone(), ..join.clone() }, None, None);
+        async move {
+            let (first, rest) = Box::pin(pages).into_future().await;
+            Some((server, stream::iter([first?]).chain(rest)))
+        }
+    };
+    let feeds = witnesses.take(WITNESSES_ASKED).map(open).buffer_unordered(WITNESSES_ASKED);
+    let (giver, pages) = feeds.filter_map(future::ready).next().await?;
     // Backfill asks for history as it would have, since the witness has made no offer.
     let check = |page| {
-        let way = WayIn::new(Route::JoinFeed, &room, &join.server);
+        let way = WayIn::new(Route::JoinFeed, &room, &giver);
         let page = Page { history: Vec::new(), ..page };
-        joined(spawn(check(peer_clients.verifier.clone(), way, join.version, page)))
+        joined(spawn(check(clients.verifier.clone(), way, join.version, page)))
     };
-    let pages = pages(&peer_clients, &join, None, None).map(check).buffered(PAGES_AHEAD);
-    let (peer_clients, room, giver) = (peer_clients.clone(), room.clone(), join.server.clone());
-    let destination = Destination { peer_clients, room, giver, participation, fed };
-    usable(destination.pour(Box::pin(pages)).await)
+    let pages = pages.map(check).buffered(PAGES_AHEAD);
+    let (peer_clients, room, giver) = (clients.clone(), room.clone(), giver.clone());
+    usable(Destination { peer_clients, room, giver, participation, fed }.pour(pages).await)
 }
 
 /// `silent` is told when a page is overdue, or does not come at all, while the join is little known.
-fn pages<'a>(
-    peer_clients: &'a PeerClients,
-    join: &'a Signed,
+fn pages(
+    peer_clients: &PeerClients,
+    join: Signed,
     part: Option<Part>,
     silent: Option<mpsc::Sender<()>>,
-) -> impl Stream<Item = Page> + 'a {
-    let Signed { server, event, .. } = join;
+) -> impl Stream<Item = Page> {
     let end = Instant::now() + LONGEST;
-    let next = move |(mut from, part, mut silent): (_, Option<Part>, Option<mpsc::Sender<()>>)| async move {
+    let next = move |(mut request, server, mut silent): (
+        Request,
+        OwnedServerName,
+        Option<mpsc::Sender<()>>,
+    )| async move {
         for empty in (1..=EMPTY_PAGES_IN_DOUBT).take_while(|_| Instant::now() < end) {
-            let mut request = Request::new(event.room_id().to_owned(), event.id().to_owned(), from);
-            request.part.clone_from(&part);
-            let mut answer = pin!(peer_clients.transport.send_within(server, request, LIMITS));
-            let wait = if from == 0 { 2 * SILENCE } else { SILENCE };
+            let mut answer =
+                pin!(peer_clients.transport.send_within(&server, request.clone(), LIMITS));
+            let wait = if request.from == 0 { 2 * SILENCE } else { SILENCE };
             let prompt = time::timeout(wait, &mut answer).await;
             if let Some(silent) = silent.as_ref().filter(|_| !matches!(prompt, Ok(Ok(_)))) {
                 silent.try_send(()).ok();
@@ -197,10 +213,10 @@ fn pages<'a>(
                 Ok(answer) => usable(answer)?.page,
                 Err(_overdue) => usable(answer.await)?.page,
             };
-            from = page.next;
+            request.from = page.next;
             silent.take_if(|_| !page.is_little_known);
             if !page.news.is_empty() || !page.support.is_empty() {
-                return Some((page, (from, part, silent)));
+                return Some((page, (request, server.clone(), silent)));
             } else if empty >= EMPTY_PAGES && !page.is_little_known {
                 break;
             }
@@ -208,7 +224,9 @@ fn pages<'a>(
         }
         None
     };
-    stream::unfold((0, part, silent), next)
+    let mut request = Request::new(join.event.room_id().to_owned(), join.event.id().to_owned(), 0);
+    request.part = part;
+    stream::unfold((request, join.server, silent), next)
 }
 
 async fn check(verifier: Verifier, way: WayIn, version: RoomVersion, page: Page) -> Checked {

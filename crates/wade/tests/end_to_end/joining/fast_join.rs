@@ -93,25 +93,37 @@ async fn what_reaches_the_resident_after_its_offer_is_news_and_holds_up_no_first
 }
 
 #[tokio::test]
-async fn a_wade_witness_feeds_a_newcomer_whose_resident_is_plain() {
-    let world = World::new();
-    let ((hub, gate), (witness, witness_gate), newcomer) =
-        tokio::join!(world.gated(Speaks::PlainMatrix), world.gated_wade(), world.wade());
-    let ((ada, room), cleo, bob) =
-        tokio::join!(public_room(&hub), witness.user("cleo"), newcomer.user("bob"));
-    cleo.join(&room, hub.name()).await;
-    cleo.sees(&room, &promote(&ada, &room, &cleo.id).await).await;
-    converge(&cleo, &ada, &room).await;
-    for other_way in ["/event", "/get_missing_events/", "/backfill/", "/state", ".heads/"] {
-        gate.hold(other_way);
-        witness_gate.hold(other_way);
+async fn a_wade_witness_feeds_a_newcomer_whose_resident_is_plain_though_another_is_silent() {
+    for silent in 0..2 {
+        a_witness_feeds_a_newcomer(silent).await;
     }
+}
+
+async fn a_witness_feeds_a_newcomer(silent: usize) {
+    let world = World::new();
+    let ((hub, gate), (one, first_gate), (other, second_gate), newcomer) = tokio::join!(
+        world.gated(Speaks::PlainMatrix),
+        world.gated_wade(),
+        world.gated_wade(),
+        world.wade()
+    );
+    let ((ada, room), cleo, dan, bob) =
+        tokio::join!(public_room(&hub), one.user("cleo"), other.user("dan"), newcomer.user("bob"));
+    for moderator in [&cleo, &dan] {
+        moderator.join(&room, hub.name()).await;
+        moderator.sees(&room, &promote(&ada, &room, &moderator.id).await).await;
+        converge(moderator, &ada, &room).await;
+    }
+    for other_way in ["/event", "/get_missing_events/", "/backfill/", "/state", ".heads/"] {
+        [&gate, &first_gate, &second_gate].into_iter().for_each(|gate| gate.hold(other_way));
+    }
+    [&first_gate, &second_gate][silent].hold(".feed/");
 
     gate.hold("/send_join/");
     let speak = async {
         newcomer.logs("sending the join").await;
         let beside = ada.say(&room, "Beside").await;
-        cleo.sees(&room, &beside).await;
+        tokio::join!(cleo.sees(&room, &beside), dan.sees(&room, &beside));
         gate.stop_holding("/send_join/");
         beside
     };
