@@ -113,7 +113,12 @@ Each row is one run of `lone-join` with seed 1, on eight cores of a machine at a
 | the offer names the screen | 2.08, 2.55, 1.09 s | 1.95, 2.30, 2.18 s |
 | with the three changes below, which were not timed apart | 1.36, 1.17 s | 1.56, 1.37 s |
 
-In `storm-small` the second row gave twelve right screens, after 0.68 to 0.83 s.
+| `storm-small`, one run each, all screens right | median | worst |
+|---|---|---|
+| old newcomers, new resident (seed 1) | 1.82 s | 2.62 s |
+| new newcomers, old resident (seed 1) | 1.97 s | 2.79 s |
+| the offer names the screen (seed 1) | 0.76 s | 0.83 s |
+| with the three changes (seeds 2 and 3) | 0.86, 0.76 s | 1.00, 0.81 s |
 
 ### What failed
 
@@ -125,8 +130,11 @@ The next page waited for keys in the rush. The first now goes on until it has ei
 
 **Our own handshakes waited behind the rush.** Twelve have places of their own, but a newcomer asks some sixty servers for keys at once, and the rest shared their threads with 2,400 callers. Each side now has its own threads.
 
+**A lower priority for the callers' handshakes** gave screens after 1.01 and 1.16 s, reading after 1.27 and 1.38 s, and hearing after 1.51 and 1.40 s. That is within the noise, and a starved server would keep its callers waiting longer. It was not built.
+
 ### What is left
 
+- A lone newcomer now converses when it is heard, after about 1.5 s. The answer to `send_join` still takes 0.3 s of slow start, and 0.13 to 0.19 s to be checked and stored, both within the rush. Sending it sooner is not built.
 - A rejoin, and a join through a plain resident, have no first screen. A plain resident's could be had by `/backfill` beside `send_join`, since the IDs prove the depths before any key is here.
 - If the last event of older history is dated after our join, a page that has it still waits for backfill.
 - A request for a page makes some fourteen trips to the store's threads, and in the rush each can take 0.1 s.

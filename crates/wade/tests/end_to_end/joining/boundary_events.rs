@@ -8,10 +8,20 @@ use serde_json::{Value, json};
 use super::{Pen, converge, pdu, promote, public_room, push};
 use crate::harness::{Puppet, Server, Speaks, World, escape, eventually};
 
+#[derive(Clone, Copy, PartialEq)]
+enum Ban {
+    /// It is as deep as the first screen, so its state follows from its parent's.
+    BesideTheScreen,
+    BelowTheScreen,
+    /// No feed names it as news either, so a peer must tell the state there.
+    AtTheBoundary,
+}
+
 /// A moderator bans Mallory and then speaks, while the hub, which has heard neither, lets Bob in.
 /// Returns what the hub answered when it was asked for states.
 async fn a_ban_in_flight_beside_the_join(
     hub_speaks: Speaks,
+    ban: Ban,
     hubs_lie: fn(&mut Value),
 ) -> Vec<Value> {
     let world = World::new();
@@ -38,7 +48,7 @@ async fn a_ban_in_flight_beside_the_join(
         }
     }
 
-    // Each side goes on alone, and the hub's further, so that the ban lies below the first screen.
+    // Each side goes on alone, and the hub's further, so that the ban lies below the join's depth.
     // Repair is held too, or on a slow machine it would heal the fork before the join.
     for gate in [&gate, &others_gate] {
         gate.hold("/send/");
@@ -46,12 +56,13 @@ async fn a_ban_in_flight_beside_the_join(
     }
     cleo.post(&format!("/rooms/{room}/ban"), json!({ "user_id": rogue.user() })).await.ok();
     cleo.say(&room, "Good riddance").await;
-    for _ in 0..30 {
+    for _ in 0..if ban == Ban::BesideTheScreen { 12 } else { 30 } {
         ada.say(&room, "Meanwhile").await;
     }
     gate.hold("/state");
-    // The feed would bring the ban as news, whose state follows from its parent's.
-    gate.forbid(&[".feed/"]);
+    if ban == Ban::AtTheBoundary {
+        gate.forbid(&[".feed/"]);
+    }
     bob.join(&room, hub.name()).await;
     let hello = bob.say(&room, "Hello").await;
     gate.release();
@@ -73,13 +84,14 @@ async fn a_ban_in_flight_beside_the_join(
 
 #[tokio::test]
 async fn a_ban_in_flight_beside_the_join_is_learned_from_plain_peers() {
-    let answers = a_ban_in_flight_beside_the_join(Speaks::PlainMatrix, |_| {}).await;
+    let answers =
+        a_ban_in_flight_beside_the_join(Speaks::PlainMatrix, Ban::BesideTheScreen, |_| {}).await;
     assert!(answers.iter().all(|answer| answer["pdu_ids"].is_array()));
 }
 
 #[tokio::test]
 async fn a_ban_in_flight_beside_the_join_is_a_small_difference_between_wade_servers() {
-    let answers = a_ban_in_flight_beside_the_join(Speaks::Wade, |_| {}).await;
+    let answers = a_ban_in_flight_beside_the_join(Speaks::Wade, Ban::AtTheBoundary, |_| {}).await;
     let mut states = answers.iter().filter_map(|answer| answer["states"].as_array()).flatten();
     let added = |state: &Value| state["difference"]["added"].as_array().map(Vec::len);
     assert!(states.any(|state| added(state) == Some(1)), "{answers:?}");
@@ -87,12 +99,14 @@ async fn a_ban_in_flight_beside_the_join_is_a_small_difference_between_wade_serv
 
 #[tokio::test]
 async fn a_ban_in_flight_counts_though_the_resident_says_that_all_boundary_events_are_alike() {
-    a_ban_in_flight_beside_the_join(Speaks::Wade, |answer| {
+    let lie = |answer: &mut Value| {
         for state in answer.get_mut("states").and_then(Value::as_array_mut).into_iter().flatten() {
             state["difference"] = json!({ "removed": [], "added": [] });
         }
-    })
-    .await;
+    };
+    for ban in [Ban::BesideTheScreen, Ban::BelowTheScreen, Ban::AtTheBoundary] {
+        a_ban_in_flight_beside_the_join(Speaks::Wade, ban, lie).await;
+    }
 }
 
 /// The hub has not heard of Mallory's demotion when it lets Bob in, and she goes on using her power.
