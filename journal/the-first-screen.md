@@ -151,3 +151,15 @@ Its batches failed only after a second, and the room is closed, so nothing was s
 | Sweep by `/backfill` in small rooms too | Not built. Plain peers do not expect it (ruling 10), and it brings no member events. |
 | Ask a Wade witness for the feed | It needs only to hold the join, and gives those events with their member events in one request. But its page came 0.1 s before the cut, and it was the one to be cut off. |
 | **Ask two, and go on with the quicker** | Built. The first message then comes half a second after the join, whichever server falls silent and whenever. |
+
+| that join, in seconds | returned | read |
+|---|---|---|
+| before, on eight cores of its own | 1.35 | 1.82 |
+| before, on a busy machine | 1.44, 1.62, 1.58, 1.61 | 3.49, 2.15, 3.22, 3.59 |
+| one witness, on eight cores | 1.36 | 1.86 |
+| one witness, starved at a load of 170 | 1.86, 2.01, 1.74 | 2.72, 3.01, 2.31 |
+| two witnesses, unoptimized, on eight cores | 1.41, 1.39, 1.38 | 1.93, 1.83, 1.87 |
+| the same on two cores, so that the cut comes before the feed | 1.67 | 2.32 |
+
+So the usual run is no faster, and a slow one no longer loses a second to the cut. In two of the starved runs another join broke the 3 s, having taken 2.2 and 2.9 s to return.
+Of the join's 1.4 s, 0.4 s are a wait for the keys of the answer's signers, some of which are dead. A batch of member events that goes to a silent server still holds up a closed room's later messages for a second.
