@@ -113,7 +113,12 @@ Each row is one run of `lone-join` with seed 1, on eight cores of a machine at a
 | the offer names the screen | 2.08, 2.55, 1.09 s | 1.95, 2.30, 2.18 s |
 | with the three changes below, which were not timed apart | 1.36, 1.17 s | 1.56, 1.37 s |
 
-In `storm-small` the second row gave twelve right screens, after 0.68 to 0.83 s.
+| `storm-small`, one run each, all screens right | median | worst |
+|---|---|---|
+| old newcomers, new resident (seed 1) | 1.82 s | 2.62 s |
+| new newcomers, old resident (seed 1) | 1.97 s | 2.79 s |
+| the offer names the screen (seed 1) | 0.76 s | 0.83 s |
+| with the three changes (seeds 2 and 3) | 0.86, 0.76 s | 1.00, 0.81 s |
 
 ### What failed
 
@@ -125,8 +130,11 @@ The next page waited for keys in the rush. The first now goes on until it has ei
 
 **Our own handshakes waited behind the rush.** Twelve have places of their own, but a newcomer asks some sixty servers for keys at once, and the rest shared their threads with 2,400 callers. Each side now has its own threads.
 
+**A lower priority for the callers' handshakes** gave screens after 1.01 and 1.16 s, reading after 1.27 and 1.38 s, and hearing after 1.51 and 1.40 s. That is within the noise, and a starved server would keep its callers waiting longer. It was not built.
+
 ### What is left
 
+- A lone newcomer now converses when it is heard, after about 1.5 s. The answer to `send_join` still takes 0.3 s of slow start, and 0.13 to 0.19 s to be checked and stored, both within the rush. Sending it sooner is not built.
 - A rejoin, and a join through a plain resident, have no first screen. A plain resident's could be had by `/backfill` beside `send_join`, since the IDs prove the depths before any key is here.
 - If the last event of older history is dated after our join, a page that has it still waits for backfill.
 - A request for a page makes some fourteen trips to the store's threads, and in the rush each can take 0.1 s.
@@ -141,4 +149,17 @@ Its batches failed only after a second, and the room is closed, so nothing was s
 |---|---|
 | Ask a second server beside a late batch | Not built. It would save 0.6 s of the wait, and in a storm every batch is late. |
 | Sweep by `/backfill` in small rooms too | Not built. Plain peers do not expect it (ruling 10), and it brings no member events. |
-| **Ask a Wade witness for the feed** | Built. It needs only to hold the join, and gives those events with their member events in one round trip. |
+| Ask a Wade witness for the feed | It needs only to hold the join, and gives those events with their member events in one request. But its page came 0.1 s before the cut, and it was the one to be cut off. |
+| **Ask two, and go on with the quicker** | Built. The first message then comes half a second after the join, whichever server falls silent and whenever. |
+
+| that join, in seconds | returned | read |
+|---|---|---|
+| before, on eight cores of its own | 1.35 | 1.82 |
+| before, on a busy machine | 1.44, 1.62, 1.58, 1.61 | 3.49, 2.15, 3.22, 3.59 |
+| one witness, on eight cores | 1.36 | 1.86 |
+| one witness, starved at a load of 170 | 1.86, 2.01, 1.74 | 2.72, 3.01, 2.31 |
+| two witnesses, unoptimized, on eight cores | 1.41, 1.39, 1.38 | 1.93, 1.83, 1.87 |
+| the same on two cores, so that the cut comes before the feed | 1.67 | 2.32 |
+
+So the usual run is no faster, and a slow one no longer loses a second to the cut. In two of the starved runs another join broke the 3 s, having taken 2.2 and 2.9 s to return.
+Of the join's 1.4 s, 0.4 s are a wait for the keys of the answer's signers, some of which are dead. A batch of member events that goes to a silent server still holds up a closed room's later messages for a second.
