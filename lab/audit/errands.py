@@ -7,7 +7,7 @@ import faults
 from people import PASSWORD, User, numbers
 from scripted import Scripted
 
-BACKLOG = 18_000
+BACKLOG, FLOODS = 18_000, [300, 1000, 2500]
 ODD_DEVICES = ["", "*", " ", "a/b?c#d", "naïve 📱", "D" * 200]
 
 
@@ -35,6 +35,19 @@ class Outage:
             if is_down:
                 await away.start()
         self.world.load_ends = time.time() + 20
+
+
+class Floods:
+    """Three users of the hall's first servers send thousands of messages at once, again and again, and never repeat one."""
+
+    async def set_up(self, world):
+        self.world, self.room = world, world.rooms[0]
+
+    async def play(self, rng):
+        while await self.world.pause(rng.uniform(4, 10)):
+            user, txns = rng.choice(self.room.early[:3]), [f"t{next(numbers)}" for _ in range(rng.choice(FLOODS))]
+            await asyncio.gather(*(user.in_room("flood", "PUT", self.room, f"/send/m.room.message/{txn}",
+                                                {"msgtype": "m.text", "body": f"words-{txn}"}, txn=txn) for txn in txns))
 
 
 class Errands:
