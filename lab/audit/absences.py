@@ -68,7 +68,7 @@ class Returns:
                 await away.start()
         world.load_ends = time.time() + 30
         for _ in range(2):  # While the gaps fill.
-            await asyncio.sleep(rng.uniform(1, 6))
+            await asyncio.sleep(rng.uniform(0, 1.5))
             await faults.strike(world, rng.choice([faults.kill, faults.slow, faults.bad_links]), away, faults.random_of(rng))
 
 
