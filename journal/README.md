@@ -62,6 +62,7 @@ is the machine's load average.
 
 - [A join runs its three waits side by side](the-joins-round-trips.md)
 - [The state comes in signed chunks](the-resync.md)
+- [A plain join is checked without being parsed, and the resident packs ahead](what-the-state-costs.md)
 - [The states of a join's parents come before all that needs them](the-joins-parents-first.md)
 - [A newcomer that is short of CPU must not fall further behind](a-newcomer-short-of-cpu.md)
 
@@ -70,6 +71,7 @@ is the machine's load average.
 - [The keys of dead servers](keys-of-dead-servers.md)
 - [Witnesses are never counted](whose-word-counts-for-a-key.md)
 - [A second-hand key gives no power](second-hand-keys.md)
+- [A change that a witness has closes, though it does not count](attested-changes.md)
 - [A state that a witness disputes is flagged, and the history decides](disputed-states.md)
 - [Of two pasts, the first stands](two-pasts.md)
 - [One way in for a peer's events](one-way-in.md)
@@ -88,6 +90,7 @@ is the machine's load average.
 - [What a peer's state may change](what-a-peers-state-may-change.md)
 - [A copy without its content](redacted-copies.md)
 - [Old events wait for our absence to be fetched](reading-across-an-absence.md)
+- [State that a witness has stripped is withheld](withheld-state.md)
 
 ## Delivery
 
@@ -99,6 +102,7 @@ is the machine's load average.
 - [A server that is behind must get cheaper for each event](falling-behind.md)
 - [A storm needs more delegates than six small witnesses](the-storm.md)
 - [What the promises come to at full size](runs-at-full-size.md)
+- [Where the main job's time goes](where-the-time-goes.md)
 - [A gap of any length closes](long-gaps.md)
 - [A pushed backlog waits on disk, and is taken in order](the-spool.md)
 - [One budget of memory, and few threads](one-budget-of-memory.md)
@@ -115,7 +119,7 @@ is the machine's load average.
 - [A sync asks one index what has changed](the-index-of-changes.md)
 - [Unread counts are worked out when a user looks](unread-counts.md)
 - [The index files mentions](old-mentions.md)
-- [A receipt of an unknown user is shown](receipts-under-partial-state.md)
+- [A receipt of an unknown user waits for full state](receipts-under-partial-state.md)
 - [Sliding sync is a window on the same sync](sliding-sync.md)
 - [A device's own events stay out of gaps](own-events-in-gaps.md)
 - [Device lists across a partial join](device-lists.md)

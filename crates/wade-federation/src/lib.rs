@@ -50,7 +50,7 @@ use self::api::{
 };
 pub use self::{
     features::Features,
-    membership::{Backfill, Existence, Leaving, Remote},
+    membership::{Backfill, Existence, Leaving, Remote, has_a_short_history},
     reports::Reports,
     restricted::{AUTHORISER, unsettled_rooms_that_admit, vouch_for},
 };
@@ -147,6 +147,10 @@ impl Federation {
             spool_folder,
         );
         peer_clients.resume_content_recovery(&rooms).await?;
+        spawn_service(
+            "expired branches",
+            peer_clients.clone().search_expired_branches(rooms.clone()),
+        );
         spawn_service("stripped state", peer_clients.clone().seek_stripped_state(rooms.clone()));
         let (reminders, reminded, sighted) = Reminders::new(identity.server_name.clone());
         let inbox = Inbox::open(

@@ -100,6 +100,11 @@ pub struct Status {
     pub forgone: Arc<BTreeSet<EventHash>>,
     /// The state events that we hold without their content, and that are to be sought whole.
     pub stripped: Arc<BTreeMap<EventIndex, ContentSearch>>,
+    /// The state events that are shown stripped whatever we hold, since a witness's state has them so.
+    pub withheld_state: Arc<BTreeSet<EventIndex>>,
+    /// The newest events of the branches that were too old to follow, each with the server that has given it.
+    /// They are to be [searched](crate::Room::mark_branch_searched) for redactions of state.
+    pub expired_branches: Arc<Vec<(OwnedEventId, OwnedServerName)>>,
     pub(crate) has_doubtful_levels: bool,
     pub claimed_levels: crate::ClaimedLevels,
     /// The state is full, but some witness has yet to be heard on the state at our join. That may lack
@@ -112,6 +117,7 @@ pub struct Status {
     pub unproven: Arc<crate::Unproven>,
     pub(crate) power_to_prove: Arc<BTreeSet<EventIndex>>,
     pub(crate) restrictions: crate::restrictions::Restrictions,
+    pub attested: crate::Attested,
     pub(crate) seals: crate::seal::Seals,
     /// How many events wait for others.
     pub pending: usize,
@@ -191,6 +197,11 @@ impl Status {
     /// Whether the state is partial, or [awaits the witnesses](Self::awaits_witnesses).
     pub fn is_unwitnessed(&self) -> bool {
         self.state.is_partial() || self.awaits_witnesses
+    }
+
+    /// Whether some event that we withhold from a member may yet be given to it.
+    pub fn may_give_more(&self) -> bool {
+        self.is_unwitnessed() || self.attested.closes_anything()
     }
 
     /// Whether some events are [cut off](Self::cut_off), and we have a stake in the room.

@@ -96,6 +96,28 @@ impl Room {
         self.writer.call_favoured(move |engine| engine.store_outliers(events, Demand::Soon)).await
     }
 
+    /// A witness's state, or its auth chain, has these stored `events` without their content.
+    pub async fn hear_of_stripped_state(&self, events: Vec<EventHash>) -> Result<()> {
+        self.writer.call_favoured(move |engine| engine.hear_of_stripped_state(&events)).await
+    }
+
+    /// Ends the search for a stripped `event`, which was not redacted. We have it whole, or it is among `copies`.
+    pub async fn take_content(&self, event: EventIndex, copies: Vec<Verified>) -> Result<()> {
+        let take = move |engine: &mut Engine| {
+            engine.store_outliers(copies, Demand::Soon)?;
+            engine.release(event)
+        };
+        self.writer.call_favoured(take).await
+    }
+
+    /// Takes `branch` off [`crate::Status::expired_branches`].
+    pub async fn mark_branch_searched(
+        &self,
+        branch: (OwnedEventId, OwnedServerName),
+    ) -> Result<()> {
+        self.update(move |engine| engine.mark_branch_searched(&branch)).await
+    }
+
     /// Records how far the searches for some [stripped](crate::Status::stripped) events have come.
     pub async fn record_content_searches(
         &self,
@@ -161,6 +183,27 @@ impl Room {
     /// Has the children of the keyless event `id` go on from its parents, once the search for the key has failed.
     pub async fn pass_through(&self, id: OwnedEventId, event: Unstorable) -> Result<()> {
         self.update(move |engine| engine.pass_through(&id, event)).await
+    }
+
+    /// Says that `witness` has a keyless `event` which [needs attesting](crate::View::needs_attesting), and which
+    /// is or leads to the event `awaited`.
+    pub async fn attest_keyless(
+        &self,
+        event: wade_graph::Pdu,
+        awaited: EventHash,
+        witness: OwnedServerName,
+    ) -> Result<()> {
+        self.update(move |engine| engine.attest_keyless(event, awaited, &witness)).await
+    }
+
+    /// Of the attested changes that have no key, forgets the `unfounded`, and no longer flags the state for the
+    /// [`replaced`](crate::View::has_replaced).
+    pub async fn review_keyless(
+        &self,
+        unfounded: Vec<wade_graph::Pdu>,
+        replaced: Vec<wade_graph::Pdu>,
+    ) -> Result<()> {
+        self.update(move |engine| engine.review_keyless(&unfounded, &replaced)).await
     }
 
     /// Says that no peer has a copy of these state events that a key verifies. Under full state, our
