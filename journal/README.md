@@ -147,6 +147,7 @@ is the machine's load average.
 - [What the simulator counts as a failure](simulator-sweeps.md)
 - [Checking from outside](checking-from-outside.md)
 - [What the audit's runs decided](the-audits-runs.md)
+- [Auditing starved servers, and five new stories](auditing-starved-servers.md)
 - [Attacking each cure once](attacking-the-cures.md)
 - [The known wrong answers, and what became of each](the-wrong-answers.md)
 - [The bugs found since 5cb5c065, and what became of each](bugs-since-5cb5c065.md)
