@@ -43,6 +43,15 @@ Seed 62000170 had failed on 8 schedules of 8, and seed 8 on 1. Both now pass on 
 
 Both tests of a dispute and two of the three end-to-end tests failed before the change. The third shows that a member gains nothing, and passed before too.
 
+## Before any witness is heard
+
+With the next build two others of the usual 300 seeds failed alike. In both an open room's state was full, and no witness had been heard.
+
+- **Seed 296.** The server gave another's message to one whose leave the resident had hidden. Ruling 16 allowed that, as under partial state.
+  To withhold in every room would take each newcomer out of the gossip for the 30 s to two minutes that plain or dead witnesses take, and in a storm most neighbours are newcomers. We did not measure that.
+  A room of up to 32 servers has no gossip, so there we now wait. The simulator has only such rooms, so **its seeds no longer show this leak, which larger rooms keep**.
+- **Seed 299.** A server rejoined, and sent its own message to one that it had itself banned 12 s before. The resident hid that ban. Removals that we saw before a rejoin are now attested until the witnesses are heard.
+
 ## The price
 
 - A witness can keep us from giving messages to a server, by a ban in the name of a moderator who is dead and whose key we lack. Other members still deliver them. It ends when a moderator kicks or unbans that user, or bans the witness.
@@ -52,5 +61,5 @@ Both tests of a dispute and two of the three end-to-end tests failed before the 
 
 - A ban by a moderator whom only keyless power levels have promoted closes nothing. The state is flagged for those levels.
 - A resident can list a member who was never in the true state. A witness that lacks one looks like a liar that leaves one out, so only the history ends that.
-- In an open room we relay before any witness is heard, as under partial state.
+- In an open room of over 32 servers we relay before any witness is heard, as under partial state.
 - The list ends at 16,384 changes. Further ones are logged.

@@ -15,7 +15,7 @@ use crate::restrictions::Restriction;
 /// Why an attested change does not count.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Obstacle {
-    /// Its witnesses dispute a told state.
+    /// A told state lacks it. Its witnesses dispute that, or some witness is yet to be heard.
     Dispute,
     /// It has no key. What we have built on it gets its true state when `awaited` comes: itself, or a descendant.
     Key { awaited: EventHash, flags_the_state: bool },

@@ -418,6 +418,7 @@ impl Engine {
         let at_join = self.buffer.meta(join.index)?.under_full_state;
         let (before, after) =
             at_join.map_or((State::EMPTY, State::EMPTY), |it| (it.before, it.after));
+        self.attest_earlier_removals()?;
         self.complete_destinations(after)?;
         self.check_for_lost_room(before)?;
         self.lift_seals_that_lead_to(after)?;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 
 use ruma::{OwnedServerName, ServerName};
-use wade_graph::{Event, EventHash, Pdu};
+use wade_graph::{Event, EventHash, Graph, Pdu, Prefix, cites};
 use wade_store::{Batch, rooms::LogIndex};
 
 use crate::{
@@ -14,6 +14,7 @@ use crate::{
         Engine,
         saved::{Part, Saved},
     },
+    more_readers::{Access, access},
     restrictions::Restriction,
 };
 
@@ -31,8 +32,8 @@ pub(crate) struct AttestedChanges {
     has_changed: bool,
     lifted: Saved<u64>,
     awaited: HashSet<EventHash>,
-    /// The disputes as they were at the last review, unless something else calls for another.
-    reviewed: Option<Disputes>,
+    /// The disputes at the last review and whether witnesses were awaited, unless something else calls for another.
+    reviewed: Option<(Disputes, bool)>,
 }
 
 impl AttestedChanges {
@@ -90,6 +91,28 @@ impl Engine {
         self.attest(event, Obstacle::Dispute, witness, self.log.start());
     }
 
+    /// After a rejoin we are a witness ourselves, of the removals that we saw and that the told state has not replaced.
+    pub(crate) fn attest_earlier_removals(&mut self) -> Result<()> {
+        let earlier = self.recent_ends.marks().iter().rev().find_map(|it| it.state.full());
+        let Some(earlier) = earlier.filter(|_| self.supplied.awaits_witnesses()) else {
+            return Ok(());
+        };
+        let us = self.identity.server_name.clone();
+        for change in earlier.state().diff(&self.buffer, self.current.state(), Prefix::MEMBERS)? {
+            if let Some((old, new)) = change.old.zip(change.new)
+                && access(change.old) == Access::Out
+                && access(change.new) > Access::Out
+                && !self.local_prefix().contains(&change.slot)
+                && !cites(&self.buffer, new, old)?
+                && let removal = self.buffer.event(old.event)?
+                && Restriction::of(&removal).is_some()
+            {
+                self.attest_disputed(removal.pdu.clone(), &us);
+            }
+        }
+        Ok(())
+    }
+
     fn attest(&mut self, event: Pdu, obstacle: Obstacle, witness: &ServerName, since: LogIndex) {
         let most = if is_own_leave(&event) { MOST_ATTESTED / 4 } else { MOST_ATTESTED };
         let mut change = match self.attested.list.get(&event) {
@@ -132,27 +155,29 @@ impl Engine {
 
     /// Takes off the list what now counts, or is known not to. The states that this changes must have changed first.
     pub(crate) fn review_attested(&mut self) -> Result<()> {
+        let (disputes, is_awaiting) =
+            (Disputes::clone(&self.supplied.disputes), self.supplied.awaits_witnesses());
         if self.attested.list.is_empty()
-            || self.attested.reviewed.as_ref() == Some(&self.supplied.disputes)
+            || self.attested.reviewed == Some((disputes.clone(), is_awaiting))
             || self.reauth.is_under_way()
             || self.current.is_interim()
         {
             return Ok(());
         }
-        let disputes = Disputes::clone(&self.supplied.disputes);
         let disputers: BTreeSet<&OwnedServerName> = disputes.iter().map(|it| it.1).collect();
         self.attested.awaited.clear();
         for AttestedChange { event, attestation } in self.attested.list.clone().iter() {
             match attestation.obstacle {
                 Obstacle::Dispute
-                    if attestation.witnesses.iter().any(|it| disputers.contains(it)) => {}
+                    if is_awaiting
+                        || attestation.witnesses.iter().any(|it| disputers.contains(it)) => {}
                 Obstacle::Key { awaited, .. } if !self.has_its_place(awaited)? => {
                     self.attested.awaited.insert(awaited);
                 }
                 _ => self.end_attestation(event),
             }
         }
-        self.attested.reviewed = Some(disputes.clone());
+        self.attested.reviewed = Some((disputes.clone(), is_awaiting));
         Ok(())
     }
 

@@ -203,3 +203,44 @@ fn a_rejected_ban_closes_nothing_once_the_witnesses_are_heard() {
 
     assert!(server.serves("far", &secret));
 }
+
+#[test]
+fn an_open_room_relays_before_its_witnesses_are_heard_only_if_it_is_large_enough_for_gossip() {
+    for (others, is_relayed) in [(0, false), (40, true)] {
+        let mut model = room();
+        for user in (0..others).map(|n| format!("@user:far{n}")) {
+            model.add(member(&user, &user, "join"));
+        }
+        let mut server = ada_joins(&mut model);
+        server.resync_on_one_peers_word(&model);
+        let said = model.add(message(FOUNDER, "Hello"));
+        server.push(&model, &said);
+
+        assert_eq!(is_sent(&server, "rogue", &said), [is_relayed; 2]);
+        server.engine.stop_awaiting_witnesses();
+        assert_eq!(is_sent(&server, "rogue", &said), [true; 2]);
+    }
+}
+
+#[test]
+fn a_ban_that_we_saw_before_a_rejoin_closes_though_the_resident_hides_it() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let mut lie = model.current();
+    let ban = model.add(member(FOUNDER, MALLORY, "ban"));
+    server.push(&model, &ban);
+    let leave = server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+    lie.extend(model.oracle.state_of([leave]));
+    chatter(&mut model);
+    let (parent, join) =
+        (model.add(message(FOUNDER, "Again?")), model.add(member(ADA, ADA, "join")));
+    server.join(&model, &join);
+    server.push(&model, &parent);
+    server.supply_state_as(&model, &parent, &lie);
+    assert!(server.engine.status().awaits_witnesses);
+
+    let said = ada_says(&mut model, &mut server);
+
+    assert!(server.serves("hub", &said) && !server.serves("rogue", &said));
+}

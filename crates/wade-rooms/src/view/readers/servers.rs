@@ -18,6 +18,8 @@ use crate::{
 };
 
 const MOST_READERS: usize = 4;
+/// By default, each server of a room with no more than these pushes its own events to all the others.
+const MOST_WITHOUT_GOSSIP: usize = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(in crate::view) enum Share {
@@ -299,7 +301,17 @@ impl View {
             || is_ours && state.is_partial() && self.follows_entry_of(server, message)?;
         Ok(is_allowed
             && !self.may_be_shut_out(server, state, lists)?
-            && (is_ours || self.is_open()? || self.precedes_our_last_event(message, basis)?))
+            && (is_ours
+                || self.relays_provisionally()?
+                || self.precedes_our_last_event(message, basis)?))
+    }
+
+    /// Whether other servers' messages are passed on by a state that may be wrong. Once that is full the witnesses
+    /// are soon heard, so we wait for them unless gossip would miss us.
+    fn relays_provisionally(&self) -> Result<bool> {
+        let is_needed = !self.status.awaits_witnesses
+            || self.status.destinations.servers().nth(MOST_WITHOUT_GOSSIP).is_some();
+        Ok(is_needed && self.is_open()?)
     }
 
     /// Whether we signed our `own` event after `server` last entered the room.

@@ -16,7 +16,7 @@ use crate::{
     kernel::now,
     network::Host,
     server::{Manner, Server},
-    story::{people::Person, world::World},
+    story::{Twist, people::Person, world::World},
 };
 
 /// The servers whose flag says that no rule can pick the true state. It fails if a flag has no reason,
@@ -39,7 +39,8 @@ pub(super) async fn check(
                 Limit::Contested.count(world);
             } else if is_disputed_for_good(world, record, server)? {
                 Limit::Disputed.count(world);
-            } else if lacks_a_dead_servers_key(world, record, server)? {
+            } else if world.has(Twist::LostKeys) && lacks_a_dead_servers_key(world, record, server)?
+            {
                 Limit::LostKey.count(world);
             } else {
                 bail!("converge: {} still flags the state after an hour", server.name);
