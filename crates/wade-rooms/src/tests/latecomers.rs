@@ -24,6 +24,15 @@ pub(super) fn room() -> Model {
     model
 }
 
+/// The same with enough servers for gossip, so that messages are relayed before the witnesses are heard.
+pub(super) fn room_with_gossip() -> Model {
+    let mut model = room();
+    for user in (0..40).map(|n| format!("@user:other{n}")) {
+        model.add(member(&user, &user, "join"));
+    }
+    model
+}
+
 pub(super) fn ada_joins(model: &mut Model) -> Server {
     let join = model.add(member(ADA, ADA, "join"));
     let mut server = Server::new(

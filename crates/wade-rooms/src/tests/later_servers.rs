@@ -10,7 +10,7 @@ use wade_store::{Sqlite, Store};
 use super::{
     disclosure::{ada_says, is_sent, joined_partially, partial_room},
     history_states::visibility,
-    latecomers::{ADA, MALLORY, ada_joins, chatter, room},
+    latecomers::{ADA, MALLORY, ada_joins, chatter, room, room_with_gossip},
     model::{FOUNDER, Model, draft, member, message},
     returns::{descends, leaves, under_full_state},
     server::Server,
@@ -135,7 +135,7 @@ fn our_message_is_not_given_to_a_later_server_whose_join_is_dated_before_it() {
 /// The resident may have hidden a stricter setting.
 #[test]
 fn no_history_is_shared_with_a_later_server_until_the_witnesses_are_heard() {
-    let mut model = room();
+    let mut model = room_with_gossip();
     let mut server = ada_joins(&mut model);
     server.resync_on_one_peers_word(&model);
     let [before, join, after] =

@@ -9,7 +9,7 @@ use crate::{
     Display,
     tests::{
         history_states::visibility,
-        latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
+        latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room, room_with_gossip},
         model::{FOUNDER, Model, member, message, topic},
         server::Server,
     },
@@ -154,7 +154,7 @@ fn a_server_whose_ban_the_resident_hid_is_sent_our_own_users_messages_in_an_open
 /// Gives that message.
 fn a_ban_by_a_hidden_moderator(speaker: &str) -> (Model, Server, OwnedEventId) {
     let (bob, carol) = ("@bob:far", "@carol:hub");
-    let mut model = room();
+    let mut model = room_with_gossip();
     let hidden = model.add(member(carol, carol, "join"));
     model.add(member(bob, bob, "join"));
     model.add(model.levels(FOUNDER, json!({carol: 50})));
@@ -206,11 +206,7 @@ fn a_rejected_ban_closes_nothing_once_the_witnesses_are_heard() {
 
 #[test]
 fn an_open_room_relays_before_its_witnesses_are_heard_only_if_it_is_large_enough_for_gossip() {
-    for (others, is_relayed) in [(0, false), (40, true)] {
-        let mut model = room();
-        for user in (0..others).map(|n| format!("@user:far{n}")) {
-            model.add(member(&user, &user, "join"));
-        }
+    for (mut model, is_relayed) in [(room(), false), (room_with_gossip(), true)] {
         let mut server = ada_joins(&mut model);
         server.resync_on_one_peers_word(&model);
         let said = model.add(message(FOUNDER, "Hello"));
