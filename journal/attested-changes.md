@@ -50,6 +50,7 @@ With the next build two others of the usual 300 seeds failed alike. In both an o
 - **Seed 296.** The server gave another's message to one whose leave the resident had hidden. Ruling 16 allowed that, as under partial state.
   To withhold in every room would take each newcomer out of the gossip for the 30 s to two minutes that plain or dead witnesses take, and in a storm most neighbours are newcomers. We did not measure that.
   A room of up to 32 servers has no gossip, so there we now wait. The simulator has only such rooms, so **its seeds no longer show this leak, which larger rooms keep**.
+  The seed then failed by another route, which stays: the message was an ancestor of one of our own. Synapse drops our event if we withhold those, and the room does not know which peers are plain.
 - **Seed 299.** A server rejoined, and sent its own message to one that it had itself banned 12 s before. The resident hid that ban. Removals that we saw before a rejoin are now attested until the witnesses are heard.
 
 ## The price

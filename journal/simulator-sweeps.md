@@ -384,3 +384,19 @@ and could then keep messages from an honest server.
 
 That limit, `Disputed`, was wide: it asked only that the server with the flag was once lied to. It now asks for an open dispute that no history can end.
 That at once showed [a flag that never ended](bugs/an-unproven-auth-event-kept-the-state-flagged.md).
+
+## With attested changes
+
+The machine was shared, so these are small too.
+
+| build | seeds | failed |
+|---|---|---|
+| `ad743d86`, optimized | 70000000..70000400 | 1 |
+| with [attested changes](attested-changes.md) | 71000000..71000150, each with `liar`, `visibility` and `join-rules` | 1 |
+| with its later rules too | 72000000..72000030, each with `lost-keys` | 1 |
+
+| seed | what happened | what became of it |
+|---|---|---|
+| 70000087 | Late in the audit a member's `/messages` got 503, since an absence was being fetched again. The founder was dead. | Not traced. |
+| 71000107 | A message stayed hidden whose sender's join had lost to a join rule. | Probably P1, which the check misses because it resolves a change of name that was set aside. Not changed. |
+| 72000010 | The founder died, and a latecomer without its key had other power levels than the oracle. | Probably P3, for which the latecomer's check has no excuse. Not traced, and so no seed draws `lost-keys` yet. |
