@@ -9,7 +9,7 @@ use crate::{
     Display,
     tests::{
         history_states::visibility,
-        latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
+        latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room, room_with_gossip},
         model::{FOUNDER, Model, member, message, topic},
         server::Server,
     },
@@ -154,7 +154,7 @@ fn a_server_whose_ban_the_resident_hid_is_sent_our_own_users_messages_in_an_open
 /// Gives that message.
 fn a_ban_by_a_hidden_moderator(speaker: &str) -> (Model, Server, OwnedEventId) {
     let (bob, carol) = ("@bob:far", "@carol:hub");
-    let mut model = room();
+    let mut model = room_with_gossip();
     let hidden = model.add(member(carol, carol, "join"));
     model.add(member(bob, bob, "join"));
     model.add(model.levels(FOUNDER, json!({carol: 50})));
@@ -202,4 +202,41 @@ fn a_rejected_ban_closes_nothing_once_the_witnesses_are_heard() {
     server.run();
 
     assert!(server.serves("far", &secret));
+}
+
+#[test]
+fn an_open_room_relays_before_its_witnesses_are_heard_only_if_it_is_large_enough_for_gossip() {
+    for (mut model, is_relayed) in [(room(), false), (room_with_gossip(), true)] {
+        let mut server = ada_joins(&mut model);
+        server.resync_on_one_peers_word(&model);
+        let said = model.add(message(FOUNDER, "Hello"));
+        server.push(&model, &said);
+
+        assert_eq!(is_sent(&server, "rogue", &said), [is_relayed; 2]);
+        server.engine.stop_awaiting_witnesses();
+        assert_eq!(is_sent(&server, "rogue", &said), [true; 2]);
+    }
+}
+
+#[test]
+fn a_ban_that_we_saw_before_a_rejoin_closes_though_the_resident_hides_it() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let mut lie = model.current();
+    let ban = model.add(member(FOUNDER, MALLORY, "ban"));
+    server.push(&model, &ban);
+    let leave = server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+    lie.extend(model.oracle.state_of([leave]));
+    chatter(&mut model);
+    let (parent, join) =
+        (model.add(message(FOUNDER, "Again?")), model.add(member(ADA, ADA, "join")));
+    server.join(&model, &join);
+    server.push(&model, &parent);
+    server.supply_state_as(&model, &parent, &lie);
+    assert!(server.engine.status().awaits_witnesses);
+
+    let said = ada_says(&mut model, &mut server);
+
+    assert!(server.serves("hub", &said) && !server.serves("rogue", &said));
 }
