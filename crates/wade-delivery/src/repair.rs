@@ -17,6 +17,7 @@ mod machine;
 mod merge;
 mod old_branches;
 mod overlooked_heads;
+mod present;
 mod pull;
 mod round;
 mod schedule;
@@ -27,6 +28,7 @@ mod turns;
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName};
+use serde_json::value::RawValue;
 use tokio::sync::{Semaphore, mpsc};
 use wade_protocol::Extension;
 use wade_resync::{
@@ -38,7 +40,7 @@ use wade_rooms::{LogIndex, Room, Rooms};
 use wade_store::Store;
 use wade_tasks::{spawn, spawn_service};
 
-use self::{catch_up::CatchUp, driver::Driver, round::Round, turns::PullTurns};
+use self::{catch_up::CatchUp, driver::Driver, present::Readings, round::Round, turns::PullTurns};
 use crate::{blank_copies::BlankCopies, inbound::Inbox};
 
 const MAX_CLAIMS: usize = 64;
@@ -55,11 +57,21 @@ pub struct Claim {
 
 type PeersClaim = (OwnedServerName, Claim);
 
+pub struct Settings {
+    /// How long, after a start, the first request for a room waits for peers to name their heads.
+    pub catch_up_wait: Duration,
+    /// How long, after a restore, a room that had no other server waits for one that has joined since.
+    pub restored_wait: Duration,
+    /// Behind a gap of more events than this, the [`present`] is read first.
+    pub long_gap: u64,
+}
+
 /// A handle on the repair that runs in the background.
 #[derive(Clone)]
 pub struct Repair {
     claims: mpsc::Sender<(Room, PeersClaim)>,
     shared: Arc<Shared>,
+    rooms: Rooms,
 }
 
 /// What the visits of all rooms use.
@@ -70,6 +82,7 @@ struct Shared {
     blank_copies: BlankCopies,
     asking: Semaphore,
     pulling: PullTurns,
+    readings: Readings,
 }
 
 impl Repair {
@@ -80,8 +93,7 @@ impl Repair {
         rooms: Rooms,
         peer_clients: PeerClients,
         inbox: Inbox,
-        catch_up_wait: Duration,
-        restored_wait: Duration,
+        Settings { catch_up_wait, restored_wait, long_gap }: Settings,
     ) -> (Self, impl Future<Output = ()>) {
         let (handle, claims) = mpsc::channel(MAX_CLAIMS);
         let shared = Arc::new(Shared {
@@ -94,13 +106,15 @@ impl Repair {
             inbox,
             asking: Semaphore::new(MAX_ASKING),
             pulling: PullTurns::new(),
+            readings: Readings::new(long_gap),
         });
         let catch_up = CatchUp::new(shared.clone(), store, restored_wait);
         if !catch_up_wait.is_zero() {
             rooms.all().into_iter().for_each(|room| catch_up.after_start(room, catch_up_wait));
         }
         spawn_service("catching up", catch_up.supervise(rooms.clone()));
-        (Self { claims: handle, shared: shared.clone() }, supervise(rooms, shared, claims))
+        let repair = Self { claims: handle, shared: shared.clone(), rooms: rooms.clone() };
+        (repair, supervise(rooms, shared, claims))
     }
 
     /// What is not pushed to a peer must not be served to it either.
@@ -112,6 +126,11 @@ impl Repair {
     pub fn hint(&self, room: Room, peer: OwnedServerName, claim: Claim) {
         // A difference that is dropped here lasts, and so comes up again.
         self.claims.try_send((room, (peer, claim))).ok();
+    }
+
+    /// Looks for signs of a long gap in a transaction that is about to be taken.
+    pub async fn note_transaction(&self, pdus: &[Box<RawValue>], origin: &OwnedServerName) {
+        present::note_transaction(&self.shared, &self.rooms, pdus, origin).await;
     }
 
     fn round(&self, room: &Room, peer: &OwnedServerName) -> Round {

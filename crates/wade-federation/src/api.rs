@@ -29,6 +29,7 @@ mod offer;
 mod openid;
 mod pace;
 pub(crate) mod peer;
+mod present;
 mod query;
 mod read_limiter;
 mod send;
@@ -182,6 +183,7 @@ impl Api {
                 .with_body_limit(sizes::DELEGATIONS, |routes| routes.serve(delegation::carry))
                 .serve(heads::heads)
                 .serve(heads::missed)
+                .serve(present::present)
                 .serve(state::states)
                 .serve(chunk::chunk)
                 .serve(feed::feed)

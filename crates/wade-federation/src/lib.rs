@@ -22,7 +22,7 @@ use wade_delivery::{
     gossip::{self, Gossip},
     inbound::{Inbox, Reminders, joins::Joins},
     outbound::{self, Delivery},
-    repair::Repair,
+    repair::{self, Repair},
     roster::Rosters,
 };
 use wade_graph::{Identity, VerifyKey};
@@ -73,6 +73,8 @@ pub struct Settings {
     pub restored_wait: Duration,
     /// Whether rooms go on comparing heads with peers. It needs no extension.
     pub repair: bool,
+    /// Behind a gap of more events than this, the room's newest messages are shown before it is filled.
+    pub long_gap: u64,
     /// A state with more members than this is given to Wade servers in chunks.
     pub chunks_above: u32,
     /// For how long the room's servers must have denied a join before it is made again.
@@ -172,8 +174,7 @@ impl Federation {
             rooms.clone(),
             peer_clients.clone(),
             inbox.clone(),
-            catch_up_wait,
-            restored_wait,
+            repair::Settings { catch_up_wait, restored_wait, long_gap: settings.long_gap },
         );
         spawn_service(
             "fetching",

@@ -27,6 +27,8 @@ pub enum Extension {
     Gossip,
     /// The endpoint [`auth_events`](crate::auth_events).
     AuthEvents,
+    /// The endpoint [`present`](crate::present).
+    Present,
 }
 
 pub type Extensions = BTreeSet<Extension>;
@@ -50,6 +52,7 @@ impl ExtensionMode {
                 Extension::FastJoin,
                 Extension::Gossip,
                 Extension::AuthEvents,
+                Extension::Present,
             ]
             .into(),
             Self::Plain => [].into(),

@@ -14,6 +14,7 @@ mod lost_events;
 mod outliers;
 mod overload;
 mod pace;
+mod present;
 mod question;
 mod repeated_join;
 mod senders;

@@ -5,7 +5,10 @@
 
 use std::{
     ops::Range,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -33,7 +36,10 @@ const LONGEST_BACKLOG: Duration = Duration::from_secs(30);
 
 /// Clones share what they know.
 #[derive(Clone, Default)]
-pub struct Lag(Arc<Mutex<Option<Range<Instant>>>>);
+pub struct Lag {
+    behind: Arc<Mutex<Option<Range<Instant>>>>,
+    events_left: Arc<AtomicU64>,
+}
 
 impl Lag {
     /// A peer can keep a room behind with valid events, so nothing is put off for longer than this.
@@ -55,7 +61,7 @@ impl Lag {
     /// queue, unless the room is overloaded and not just taking a backlog.
     pub fn end_backlog(&self, now: Instant) {
         if self.is_taking_a_backlog(now) {
-            *self.0.lock() = None;
+            *self.behind.lock() = None;
         }
     }
 
@@ -64,10 +70,19 @@ impl Lag {
         self.at(Instant::now()).map(|behind| behind.end)
     }
 
+    /// How much of a long gap is still to be fetched, by a witness's word. It is 0 unless one is being read.
+    pub fn events_left(&self) -> u64 {
+        self.events_left.load(Ordering::Relaxed)
+    }
+
+    pub fn set_events_left(&self, events: u64) {
+        self.events_left.store(events, Ordering::Relaxed);
+    }
+
     /// Whether the `room` is behind, or has events that wait on disk.
     pub fn has_backlog(&self, store: &Store, room: RoomNumber) -> Result<bool> {
         let spooled = || store.spooled(room, SpoolKey::default(), u64::MAX, 1);
-        Ok(self.lasts_until().is_some() || !spooled()?.is_empty())
+        Ok(self.lasts_until().is_some() || self.events_left() > 0 || !spooled()?.is_empty())
     }
 
     /// Whether the room is behind, and not for longer than one backlog would explain.
@@ -76,12 +91,12 @@ impl Lag {
     }
 
     fn at(&self, now: Instant) -> Option<Range<Instant>> {
-        self.0.lock().clone().filter(|behind| now < behind.end)
+        self.behind.lock().clone().filter(|behind| now < behind.end)
     }
 
     fn prolong(&self, now: Instant, time: Duration) {
         let behind = self.at(now).unwrap_or(now..now);
-        *self.0.lock() = Some(behind.start..behind.end.max(now + time));
+        *self.behind.lock() = Some(behind.start..behind.end.max(now + time));
     }
 }
 

@@ -87,9 +87,9 @@ pub use self::{
     disputed_past::DisputedPast,
     disputes::{Dispute, Disputes},
     engine::{
-        Arrival, Authenticity, Backfilled, Credence, Gap, Giver, History, JoinTemplate, KeySearch,
-        MemberBatch, Members, Placement, Reception, Removal, Replay, Replayed, SendCondition, Stop,
-        Unstorable, is_dummy,
+        Arrival, Authenticity, Backfilled, Credence, Gap, Giver, Glimpse, History, JoinTemplate,
+        KeySearch, MemberBatch, Members, Placement, Reception, Removal, Replay, Replayed,
+        SendCondition, Stop, Unstorable, is_dummy,
     },
     error::{Error, PolicyRefusal, Result},
     expiry::Sweep,
@@ -101,6 +101,7 @@ pub use self::{
     lag::Lag,
     link::Link,
     prechecked::Prechecked,
+    restrictions::ReportedRemoval,
     room::{Comparison, JoinAnswer, PolicyClient, Room, SuppliedState},
     room_locks::RoomLocks,
     rooms::Rooms,
@@ -115,7 +116,7 @@ pub use self::{
     view::{
         Absence, Access, CommonDescendant, Cut, Disclosed, Excerpt, GapReach, HeadStatus,
         HistoryPage, HistorySince, Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp,
-        Missed, Order, Outgoing, Scroll, Shown, StateAccess, StateIds, SynapseScroll, View,
-        WalkBack, precheck::Precheck,
+        Missed, Order, Outgoing, Present, Scroll, Shown, StateAccess, StateIds, SynapseScroll,
+        View, WalkBack, precheck::Precheck,
     },
 };

@@ -4,8 +4,8 @@
 
 use std::sync::Arc;
 
-use ruma::{ServerName, events::TimelineEventType};
-use serde::Deserialize;
+use ruma::{OwnedEventId, OwnedUserId, ServerName, events::TimelineEventType};
+use serde::{Deserialize, Serialize};
 use wade_graph::{EventHash, EventIndex, HistoryVisibility, Membership, Pdu, Prefix, Slot};
 
 /// With more of a kind than this, they are not looked at one by one, and the worst is assumed.
@@ -22,6 +22,21 @@ pub(crate) struct Restrictions {
     /// are the kicks and bans that it has undone, and all those of our own users. Under full state, those
     /// that it rejects are here until the witnesses are heard.
     pub(crate) rejected: Unsettled,
+    /// The removals of our users that a witness has [reported](ReportedRemoval) from a gap.
+    pub(crate) reported: Unsettled,
+}
+
+/// A witness's word that one of our users is out, by an event that we may be far from having.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReportedRemoval {
+    pub user_id: OwnedUserId,
+    /// `None` if the state has lost their join, and has nothing in its place.
+    pub event_id: Option<OwnedEventId>,
+}
+
+impl ReportedRemoval {
+    /// With more than this in a gap, the present is not shown before it is filled.
+    pub const MOST: usize = 4096;
 }
 
 /// Whom an event would keep from reading.
@@ -46,6 +61,10 @@ pub(crate) struct Restriction {
 pub(crate) struct Unsettled(imbl::OrdMap<Restriction, Option<Arc<Pdu>>>);
 
 impl Restriction {
+    pub(crate) fn removal(member: Slot, event: EventHash) -> Self {
+        Self { target: Target::User(member.server(), member), event }
+    }
+
     pub(crate) fn of(event: &Pdu) -> Option<Self> {
         let target = match (event.kind(), event.state_key()?) {
             _ if matches!(event.membership(), Some(Membership::Leave | Membership::Ban)) => {
@@ -63,8 +82,8 @@ impl Restriction {
 }
 
 impl Restrictions {
-    pub(crate) fn unsettled(&self) -> [&Unsettled; 2] {
-        [&self.rejected, &self.waiting]
+    pub(crate) fn unsettled(&self) -> [&Unsettled; 3] {
+        [&self.rejected, &self.waiting, &self.reported]
     }
 
     pub(crate) fn may_close_the_room(&self) -> bool {
@@ -80,6 +99,11 @@ impl Unsettled {
     pub(crate) fn insert(&mut self, restriction: Restriction, event: &Pdu) {
         let acl = (restriction.target == Target::Servers).then(|| Arc::new(event.clone()));
         self.0.insert(restriction, acl);
+    }
+
+    /// For one that is no ACL. Says whether it is new.
+    pub(crate) fn insert_unseen(&mut self, restriction: Restriction) -> bool {
+        !self.contains(restriction) && self.0.insert(restriction, None).is_none()
     }
 
     pub(crate) fn remove(&mut self, restriction: Restriction) {

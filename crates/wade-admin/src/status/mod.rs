@@ -63,6 +63,7 @@ impl Monitor {
         let statuses = Vec::from_iter(self.rooms.all().iter().map(|room| room.status()));
         let partial = statuses.iter().filter(|status| status.state.is_partial()).count();
         let rooms = self.rooms.all();
+        let gaps = rooms.iter().map(|room| room.lag().events_left() as f64).sum::<f64>();
         let count = move |_: &Store| -> wade_rooms::Result<usize> {
             rooms
                 .iter()
@@ -77,6 +78,7 @@ impl Monitor {
             gauge!("wade_rooms_catching_up").set(catching_up as f64);
         }
         gauge!("wade_pending_events").set(pending as f64);
+        gauge!("wade_gap_events").set(gaps);
         gauge!("wade_peers").set(peers.count as f64);
         gauge!("wade_peers_failing").set(peers.failing as f64);
         gauge!("wade_delivery_backlog_events").set(peers.backlog as f64);

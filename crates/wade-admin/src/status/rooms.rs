@@ -27,6 +27,8 @@ pub(super) struct RoomLine {
     has_lost_events: bool,
     /// How far back the backlog that it is taking in still reaches.
     backlog_s: Option<u64>,
+    /// How many events of a long gap are still to be fetched, by a witness's word.
+    gap_events: u64,
     /// While it is partial, those that have arrived so far.
     members: u32,
     local_members: u32,
@@ -76,6 +78,7 @@ impl RoomLine {
             is_catching_up: is_catching_up(view, lag)?,
             has_lost_events: status.catching_up.is_some(),
             backlog_s: backlog(view, lag)?.map(|left| left.as_secs()),
+            gap_events: lag.events_left(),
             members: members(view)?,
             local_members: status.local_members,
             servers: status.destinations.servers().count() + usize::from(status.local_members > 0),

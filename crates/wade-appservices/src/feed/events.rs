@@ -112,14 +112,15 @@ impl<'a> Window<'a> {
             taken.is_empty()
                 || !taken.contains(&BridgedEvent::new(self.appservice.id(), event.id().as_str()))
         };
-        let mut rows = self.rows().start.max(from)..self.rows().end;
+        let (mut rows, reinstated) =
+            (self.rows().start.max(from)..self.rows().end, self.all_reinstated()?);
         while !rows.is_empty() {
             if step.is_full() {
                 return Ok(Some(rows.start));
             }
-            let page = view.log(rows.clone(), Direction::Forward, Display::Late, PAGE)?;
-            rows.start = page.get(PAGE - 1).map_or(rows.end, |last| last.log_index.next());
-            step.count_rows(page.len());
+            let (page, next) = view.news_in_order(rows.clone(), &reinstated, PAGE)?;
+            step.count_rows(if next < rows.end { PAGE } else { page.len() });
+            rows.start = next;
             page.into_iter().filter(is_news).try_for_each(|entry| offer(entry, step))?;
         }
 
@@ -170,12 +171,16 @@ impl<'a> Window<'a> {
 
     /// The rows of earlier windows that a correction has brought back in this one.
     fn reinstated(&self) -> Result<Vec<LogIndex>> {
+        let mut rows = self.all_reinstated()?;
+        rows.retain(|&row| row < self.rows().start);
+        Ok(rows)
+    }
+
+    fn all_reinstated(&self) -> Result<Vec<LogIndex>> {
         if self.start.is_none_or(|mark| mark.withdrawals == self.end.withdrawals) {
             return Ok(Vec::new());
         }
-        let mut rows = self.view.reinstated(self.positions.start, self.positions.end)?;
-        rows.retain(|&row| row < self.rows().start);
-        Ok(rows)
+        self.view.reinstated(self.positions.start, self.positions.end)
     }
 
     /// A bridge gives the last event in a slot the last word, so a late one must be the room's.

@@ -143,6 +143,8 @@ impl Round {
                 // heads, and its pushes would bring that only after they had repeated the whole backlog.
                 if self.lacking(heads).await?.is_empty() {
                     return Ok(true);
+                } else if !is_neighbour {
+                    self.note_pull().await?;
                 }
             }
             let before = self.log_end();
@@ -177,7 +179,7 @@ impl Round {
         Ok(false)
     }
 
-    fn log_end(&self) -> u64 {
+    pub(super) fn log_end(&self) -> u64 {
         self.room.watch().borrow().log_end.0
     }
 
@@ -187,16 +189,19 @@ impl Round {
         let (began, before) = (Instant::now(), self.log_end());
         tracing::debug!(%room, peer = %self.peer, count, "pulled events that we had missed");
         let Shared { inbox, peer_clients, .. } = &*self.shared;
-        let last = page.pdus.last().cloned();
+        let last = page.pdus.last().and_then(|it| Unverified::parse(self.room.version(), it).ok());
+        if let Some(last) = last.as_ref().filter(|_| page.has_more)
+            && matches!(until, Until::WeHaveItsHeads)
+        {
+            self.note_backlog(Some(last.id().to_owned()));
+        }
         let report = inbox.take(Route::Repair, room.to_owned(), page.pdus, &self.peer).await?;
         self.room.until_ready_for_more().await;
         let rows = self.log_end().saturating_sub(before);
         self.room.record_batch(rows.min(count), began.elapsed());
         // Live events lengthen the log too, so a few rows prove nothing. Pushes may have come first.
-        let is_in_graph = move |view: &View| {
-            let last = last.and_then(|pdu| Unverified::parse(view.version(), &pdu).ok());
-            last.map_or(Ok(false), |event| view.is_in_graph(event.hash()))
-        };
+        let is_in_graph =
+            move |view: &View| last.map_or(Ok(false), |event| view.is_in_graph(event.hash()));
         let was_added = rows > count / 2 || self.room.read(is_in_graph).await?;
         let is_flowing = was_added && page.has_more && count > 0;
         Ok(match until {

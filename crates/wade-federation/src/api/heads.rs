@@ -17,7 +17,7 @@ use super::{
 };
 
 /// Enough for the heads, the milestones and the end of the last page.
-const MAX_KNOWN: usize = 3 * MAX_HEADS;
+pub(super) const MAX_KNOWN: usize = 3 * MAX_HEADS;
 const MAX_PAGE_BYTES: usize = 2 << 20;
 
 pub(crate) async fn heads(

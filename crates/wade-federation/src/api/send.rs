@@ -7,7 +7,10 @@ use ruma::{
     api::federation::transactions::send_transaction_message::v1 as send, serde::Raw,
 };
 use serde_json::{Value, json, value::RawValue};
-use wade_delivery::inbound::{Inbox, Report};
+use wade_delivery::{
+    inbound::{Inbox, Report},
+    repair::Repair,
+};
 use wade_edus::{EduHandlers, MAX_EDUS};
 use wade_http::{Json, MatrixError};
 use wade_limits::Address;
@@ -22,11 +25,12 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// Takes the transaction, and then compares state digests if its sender asks for that.
 pub(crate) async fn send(
-    (inbox, edu_handlers, digests): (Inbox, EduHandlers, Digests),
+    (inbox, edu_handlers, digests, repair): (Inbox, EduHandlers, Digests, Repair),
     (PeerAt(peer, landmark), address): (PeerAt, Address),
     request: send::Request,
 ) -> wade_http::Result<Json<Receipt>> {
     check_counts(request.pdus.len(), request.edus.len())?;
+    repair.note_transaction(&request.pdus, &peer.0).await;
     let report = take_events(&inbox, request.pdus, &peer.0, address).await;
     let edus = Vec::from_iter(request.edus.into_iter().map(Raw::into_json));
     take_edus(&inbox, &edu_handlers, edus, &peer.0).await?;

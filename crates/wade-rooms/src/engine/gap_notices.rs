@@ -16,6 +16,8 @@ use crate::{Result, cache::ReadCache};
 
 /// The least time between two notices in a room.
 const PAUSE: Duration = Duration::from_secs(5);
+/// The same while the [present is read](super::receive::ahead). Clients were told of that gap when it opened.
+const PAUSE_WHILE_READING: Duration = Duration::from_mins(10);
 
 pub(crate) struct GapNotices {
     /// The earliest row that clients have yet to be told of.
@@ -55,6 +57,10 @@ impl GapNotices {
         self.paused_until.take_if(|until| *until <= now);
     }
 
+    pub(crate) fn end_pause(&mut self) {
+        self.paused_until = None;
+    }
+
     pub(crate) fn is_due(&self) -> bool {
         self.untold_from.is_some() && self.paused_until.is_none()
     }
@@ -76,7 +82,8 @@ impl Engine {
         if self.gap_notices.is_due()
             && let Some(first_row) = self.gap_notices.untold_from.take()
         {
-            self.gap_notices.paused_until = self.gap_notices.now.map(|now| now + PAUSE);
+            let pause = if self.ahead.is_reading() { PAUSE_WHILE_READING } else { PAUSE };
+            self.gap_notices.paused_until = self.gap_notices.now.map(|now| now + pause);
             self.buffer.batch.add_gap_notice(self.buffer.cache.number, first_row);
             match std::mem::replace(&mut self.gap_notices.are_all_new, true) {
                 true => self.log.count_notice(),

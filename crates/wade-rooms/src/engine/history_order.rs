@@ -246,7 +246,8 @@ impl Engine {
         let seems_later = |&AfterMissing::V1 { row, depth, time, .. }: &_| {
             (depth > event.depth() && time > event.origin_server_ts()).then_some(row)
         };
-        self.history_order.after_missing.iter().filter_map(seems_later)
+        let after_missing = self.history_order.after_missing.iter().filter_map(seems_later);
+        self.ahead.rows_that_may_follow(event).chain(after_missing)
     }
 
     /// Moves the `row` of `event` to before the first of `later` that all its parents precede. It cannot
@@ -312,6 +313,13 @@ impl Engine {
     /// `event` has been added to the graph at `row`. It may lead to an earlier row by way of an event that
     /// is missing. No path shows that until then, if ever, so it goes by depth and time, as in Synapse.
     pub(crate) fn order_across_missing(&mut self, event: &Event, row: LogIndex) -> Result<()> {
+        // Ahead of a long gap more parents are skipped than can be awaited, and now they all have rows.
+        if self.ahead.awaits_verdicts()
+            && let Some(early) = self.early_row(event.index)?
+        {
+            let place = self.place_of(early.log_index)?;
+            self.history_order.put_parents_before(event, place);
+        }
         let later = Vec::from_iter(self.rows_that_may_follow(event).take(PLACES_TRIED));
         if !later.is_empty()
             && event.sender().server_name() != self.identity.server_name

@@ -1,11 +1,11 @@
 //! Taking events from peers, and hearing what has become of those that are missing.
 
-use ruma::{OwnedEventId, OwnedServerName};
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName};
 use wade_graph::{EventHash, EventIndex, Listed, Verified};
 
 use super::Room;
 use crate::{
-    Arrival, Authenticity, Backfilled, ContentSearch, Giver, History, KeySearch, Result,
+    Arrival, Authenticity, Backfilled, ContentSearch, Giver, Glimpse, History, KeySearch, Result,
     Unstorable,
     engine::{Demand, Engine},
     writer::Urgency,
@@ -33,6 +33,26 @@ impl Room {
         let (events, refused) = self.screen(events).await?;
         let receive = move |engine: &mut Engine| engine.receive(events, &origin, arrival);
         self.writer.call(|engine| engine.receive_screened(refused, receive)).await
+    }
+
+    /// Shows the messages of `glimpse` though their ancestors are still being pulled, and gives how many it
+    /// has shown. A policy server is asked about their `copies`. They are not added to the graph.
+    pub async fn show_ahead(&self, glimpse: Glimpse, copies: Vec<Verified>) -> Result<usize> {
+        let (_, refused) = self.screen(copies).await?;
+        let show = move |engine: &mut Engine| {
+            let mut shown = 0;
+            engine.receive_screened(refused, |engine| {
+                shown = engine.show_ahead(glimpse, MilliSecondsSinceUnixEpoch::now())?;
+                Ok(())
+            })?;
+            Ok(shown)
+        };
+        self.writer.call_favoured(show).await
+    }
+
+    /// Says that no more will be [shown ahead](Self::show_ahead) for now.
+    pub async fn end_reading(&self) -> Result<()> {
+        self.update(Engine::end_reading).await
     }
 
     /// Waits until the writer has looked at nearly all that it was given. It puts that off for our own

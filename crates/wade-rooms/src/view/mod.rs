@@ -15,6 +15,7 @@ mod lost_settings;
 mod made_up;
 mod policy;
 pub(crate) mod precheck;
+mod present;
 mod readers;
 mod redaction;
 mod removal;
@@ -47,6 +48,7 @@ pub use self::{
     history::{GapReach, HistoryPage, Order, Scroll},
     imported_scrolls::SynapseScroll,
     made_up::MadeUp,
+    present::Present,
     readers::{Absence, HistorySince},
     redaction::Shown,
     told_states::{

@@ -305,6 +305,7 @@ impl Federation {
             catch_up_wait: Duration::from_millis(wait_ms.into()),
             restored_wait: Duration::from_secs(restored_wait_s.into()),
             repair: source.take("federation.repair")?.unwrap_or(true),
+            long_gap: source.take("federation.long_gap")?.unwrap_or(3000),
             chunks_above: source.take("federation.chunks_above")?.unwrap_or(255),
             rejoin_after: Duration::from_secs(rejoin_after_s.map_or(240, |s| s.get().into())),
             rate_limits,

@@ -95,6 +95,7 @@ function resyncRow({ download, sources, waiting_for, running_for_s, last_failure
 function badge(room) {
   if (room.has_lost_events) return make("span.badge.bad", "catching up, and not sending");
   if (room.is_partial) return make("span.badge.partial", "partial");
+  if (room.gap_events) return make("span.badge.partial", `${room.gap_events.toLocaleString()} events behind`);
   if (room.backlog_s) return make("span.badge.partial", `${duration(room.backlog_s)} behind`);
   return room.local_members ? make("span.badge.good", "full") : make("span.badge.quiet", "left");
 }

@@ -2,11 +2,11 @@
 
 use ruma::events::StateEventType;
 use serde::{Deserialize, Serialize};
-use wade_graph::{Entry, Event, EventIndex, Graph, Membership, Pdu, cites};
+use wade_graph::{Entry, Event, EventHash, EventIndex, Graph, Membership, Pdu, Slot, cites};
 use wade_store::{Batch, StreamPosition, rooms::Verdict};
 
 use crate::{
-    Result,
+    ReportedRemoval, Result,
     cache::ReadCache,
     engine::{
         Engine,
@@ -21,6 +21,7 @@ pub(crate) struct HeldRestrictions {
     list: Restrictions,
     /// The waiting ones are not saved, since a restart takes up the pending events again.
     saved: Saved<Record>,
+    reported: Saved<Reported>,
     /// The waiting one that was last seen to be still there.
     last_checked: Option<Restriction>,
     /// The kicks and bans that partial state has accepted since the heads were last resolved.
@@ -30,6 +31,13 @@ pub(crate) struct HeldRestrictions {
 #[derive(Serialize, Deserialize)]
 enum Record {
     V1 { stricter_settings: Vec<EventIndex>, rejected: Vec<EventIndex> },
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Reported {
+    removals: Vec<(Slot, EventHash)>,
+    /// So many of the first stay, since messages that may follow them were left without a state.
+    kept: usize,
 }
 
 impl Default for Record {
@@ -47,7 +55,10 @@ impl HeldRestrictions {
             let event = cache.event(index)?;
             Restriction::of(&event).inspect(|&it| list.rejected.insert(it, &event));
         }
-        let mut held = Self { list, saved, last_checked: None, recent_removals: Vec::new() };
+        let reported = Saved::load(cache, "reported removals")?;
+        let mut held =
+            Self { list, saved, reported, last_checked: None, recent_removals: Vec::new() };
+        held.list_reported();
         if held.list.stricter_settings.is_empty() {
             held.note_replaced_settings(cache)?;
         }
@@ -81,6 +92,41 @@ impl HeldRestrictions {
         }
     }
 
+    pub(crate) fn note_reported(&mut self, removals: &[ReportedRemoval]) {
+        for ReportedRemoval { user_id, event_id } in removals {
+            let event = event_id.as_deref().and_then(EventHash::of).unwrap_or(EventHash([0; 32]));
+            let member = Slot::member(user_id);
+            if self.list.reported.insert_unseen(Restriction::removal(member, event)) {
+                self.reported.removals.push((member, event));
+            }
+        }
+    }
+
+    pub(crate) fn count_reported(&self) -> usize {
+        self.reported.removals.len()
+    }
+
+    /// The gap that they were reported from is not going to be filled.
+    pub(crate) fn keep_reported(&mut self) {
+        self.reported.kept = self.reported.removals.len();
+    }
+
+    /// No message that was shown ahead lacks its state.
+    pub(crate) fn forget_reported(&mut self) {
+        let kept = self.reported.kept;
+        if self.reported.removals.len() > kept {
+            self.reported.removals.truncate(kept);
+            self.list_reported();
+        }
+    }
+
+    fn list_reported(&mut self) {
+        self.list.reported = Default::default();
+        for &(member, event) in &self.reported.removals {
+            self.list.reported.insert_unseen(Restriction::removal(member, event));
+        }
+    }
+
     fn keep_until_full_state(&mut self, event: &Event) {
         if let Some(new) = Restriction::of(event).filter(|&it| !self.list.rejected.contains(it)) {
             let Record::V1 { rejected, .. } = &mut *self.saved;
@@ -101,6 +147,7 @@ impl HeldRestrictions {
 impl Part for HeldRestrictions {
     fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
         self.saved.save(cache, batch);
+        self.reported.save(cache, batch);
     }
 }
 

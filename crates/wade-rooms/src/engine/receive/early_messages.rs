@@ -17,7 +17,6 @@
 
 use std::{
     collections::VecDeque,
-    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -86,6 +85,7 @@ impl Engine {
         while let Some(id) = self.early.pop_overdue(now) {
             self.show_early_in_order(&id)?;
         }
+        self.follow_verdicts()?;
         self.close_stalled_gaps(now)?;
         Ok(())
     }
@@ -118,7 +118,7 @@ impl Engine {
             && self.predates_senders_rejoin(message)?)
     }
 
-    fn show_early(&mut self, message: &Event, display: Display) -> Result<()> {
+    pub(super) fn show_early(&mut self, message: &Event, display: Display) -> Result<()> {
         let log_index = self.log.end();
         if self.mode() == AuthMode::Full {
             self.checkpoint_if_due(log_index, None);
@@ -190,7 +190,11 @@ impl Engine {
     }
 
     /// Any other message waits without a row, so that it has its place in the timeline once its state is known.
-    fn has_readers_without_state(&mut self, message: &Event, meta: &EventMeta) -> Result<bool> {
+    pub(super) fn has_readers_without_state(
+        &mut self,
+        message: &Event,
+        meta: &EventMeta,
+    ) -> Result<bool> {
         if self.announced.local_members() == 0 {
             return Ok(false);
         } else if meta.grounds.known_ancestor.is_some() {
@@ -221,13 +225,24 @@ impl Engine {
 
     /// Whether `event` is a message that its own auth events and the current state allow.
     fn may_be_shown_early(&mut self, event: &Event) -> Result<bool> {
+        self.may_be_shown_early_if(event, |is_pending, _| is_pending)
+    }
+
+    /// The same, given whether its sender's join `is_on_its_way` into the graph. That is told whether the
+    /// join is pending, and its record.
+    pub(super) fn may_be_shown_early_if(
+        &mut self,
+        event: &Event,
+        is_on_its_way: impl Fn(bool, EventMeta) -> bool,
+    ) -> Result<bool> {
         if event.state_key().is_some()
             || *event.kind() == TimelineEventType::RoomRedaction
             || self.buffer.meta(event.index)?.fails_auth_events
         {
             return Ok(false);
         }
-        Ok(self.passes_current_state(event)? || self.passes_with_waiting_membership(event)?)
+        Ok(self.passes_current_state(event)?
+            || self.passes_with_waiting_membership(event, is_on_its_way)?)
     }
 
     pub(super) fn passes_current_state(&mut self, event: &Event) -> Result<bool> {
@@ -236,11 +251,17 @@ impl Engine {
 
     /// The sender's join may be waiting too. It stands in for the sender's membership if the
     /// current state allows it, and if it replaces the membership there: an old join does not.
-    fn passes_with_waiting_membership(&mut self, message: &Event) -> Result<bool> {
+    fn passes_with_waiting_membership(
+        &mut self,
+        message: &Event,
+        is_on_its_way: impl Fn(bool, EventMeta) -> bool,
+    ) -> Result<bool> {
         let cited = AuthEvents::load(&self.buffer, &message.auth)?;
         let member = Slot::member(message.sender());
-        let is_waiting = |join: &&Arc<Event>| self.pending.get(join.id()).is_some();
-        let Some(join) = cited.in_slot(member).filter(is_waiting) else { return Ok(false) };
+        let Some(join) = cited.in_slot(member) else { return Ok(false) };
+        if !is_on_its_way(self.pending.get(join.id()).is_some(), self.buffer.meta(join.index)?) {
+            return Ok(false);
+        }
         let present = self.current.state().get(&self.buffer, member)?;
         if present.is_some_and(|present| !join.auth.contains(&present.event)) {
             return Ok(false);

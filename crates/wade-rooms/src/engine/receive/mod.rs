@@ -2,6 +2,7 @@
 
 pub(super) mod absent_parents;
 pub(super) mod add_to_graph;
+pub(super) mod ahead;
 pub(super) mod auth_substitutes;
 pub(super) mod authorize;
 mod below_join;

@@ -10,7 +10,7 @@ use std::{
 };
 
 use ruma::{EventId, OwnedEventId, OwnedServerName};
-use wade_graph::Pdu;
+use wade_graph::{Graph, Pdu};
 use wade_store::{Batch, rooms::LogIndex};
 
 use super::intake::Arrival;
@@ -144,16 +144,18 @@ impl Engine {
             witnesses.extend(moderators.iter().map(|user| user.server_name().to_owned()));
             witnesses.extend(self.join.via().iter().cloned());
         }
-        let (gaps, arrivals) = (&mut self.open_gaps, self.pending.take_moved_on());
-        for (row, message) in gaps.rows.clone() {
+        let arrivals = self.pending.take_moved_on();
+        for (row, message) in self.open_gaps.rows.clone() {
+            let message =
+                self.buffer.find(&message)?.map(|it| self.buffer.event(it)).transpose()?;
+            let gaps = &mut self.open_gaps;
             let times = gaps.times.entry(row).or_insert(Times {
                 vouched_for: now,
                 last_progress: now,
                 built_on: None,
             });
-            let message = self.pending.get(&message);
             for (event, arrival) in &arrivals {
-                if message.is_some_and(|message| may_precede(event, *arrival, &message.event)) {
+                if message.as_ref().is_some_and(|message| may_precede(event, *arrival, message)) {
                     times.last_progress = now;
                     if witnesses.iter().any(|witness| event.author() == Some(witness)) {
                         times.vouched_for = now;
@@ -203,15 +205,21 @@ impl Engine {
     }
 
     /// A gap is filled when the message after it is in the graph, and all rows are in their places.
-    pub(crate) fn close_filled_gaps(&mut self) {
+    pub(crate) fn close_filled_gaps(&mut self) -> Result<()> {
         self.open_gaps.is_sorting = self.history_order.has_work();
-        let is_filled = |id: &EventId| !self.open_gaps.is_sorting && self.pending.get(id).is_none();
-        let filled = self.open_gaps.rows.iter().filter(|(_, id)| is_filled(id));
-        let filled = Vec::from_iter(filled.map(|(&row, _)| row));
-        let stalled = self.open_gaps.stalled.iter().filter(|(_, id)| is_filled(id));
-        for row in Vec::from_iter(stalled.map(|(&row, _)| row)) {
-            self.open_gaps.stalled.remove(&row);
+        if self.open_gaps.is_sorting {
+            return Ok(());
         }
-        filled.into_iter().for_each(|row| self.open_gaps.close(row));
+        let all = self.open_gaps.rows.iter().chain(self.open_gaps.stalled.iter());
+        for (row, message) in Vec::from_iter(all.map(|(&row, id)| (row, id.clone()))) {
+            if self.pending.get(&message).is_some() || self.awaits_the_fill(&message)? {
+                continue;
+            } else if self.open_gaps.rows.contains_key(&row) {
+                self.open_gaps.close(row);
+            } else {
+                self.open_gaps.stalled.remove(&row);
+            }
+        }
+        Ok(())
     }
 }

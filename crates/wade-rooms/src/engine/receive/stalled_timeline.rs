@@ -61,6 +61,11 @@ impl StalledMessages {
         )
     }
 
+    /// Until when the room counts as behind, as of this turn.
+    pub(crate) fn behind_until(&self) -> Option<Instant> {
+        self.behind_until
+    }
+
     /// When a newcomer's first message is due, unless that is long past.
     fn first_due(&self, now: Instant) -> Option<Instant> {
         let due = self.asked_to_join? + FIRST_MESSAGE_BY;

@@ -23,6 +23,7 @@ impl Engine {
 
     fn is_passed(&self, message: &Pdu, arrival: Arrival) -> bool {
         self.is_ancestor_of_a_row(message)
+            || self.is_behind_the_present(message)
             || arrival == Arrival::Fetched && self.may_belong_in_an_open_gap(message)
             // No parent of an old message is fetched before it is shown, so no path could prove more.
             || self.log.join_boundary().is_after(message)

@@ -27,7 +27,7 @@ use ruma::{
 use serde_json::{Value, json};
 use wade_graph::Verified;
 use wade_protocol::{
-    auth_events, chunk, delegation, feed, gossip, heads, member, missed, servers, states,
+    auth_events, chunk, delegation, feed, gossip, heads, member, missed, present, servers, states,
 };
 
 use self::Conduct::{Acts, Flagged, Refused, Same};
@@ -383,6 +383,9 @@ async fn federation(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
         }
         "POST /org.riverbendcommons.missed" => {
             (Acts, peer.ask(us, missed::Request::new(room, vec![id], Default::default())).await)
+        }
+        "POST /org.riverbendcommons.present" => {
+            (Acts, peer.ask(us, present::Request::new(room, vec![id])).await)
         }
         "POST /org.riverbendcommons.feed" => {
             (Same, peer.ask(us, feed::Request::new(room, id, 0)).await)

@@ -13,6 +13,7 @@ mod lost_gaps;
 mod lost_targets;
 mod membership;
 mod outsiders;
+mod present;
 
 use serde_json::json;
 

@@ -190,6 +190,13 @@ impl Scene {
                 Some(json!({ "heads": [] })),
                 last,
             ),
+            way(
+                "POST /unstable/org.riverbendcommons.present/{}",
+                &[room],
+                "",
+                Some(json!({ "known": [asker.join] })),
+                last,
+            ),
             way("GET /unstable/org.riverbendcommons.servers/{}", &[room], "", None, "servers"),
             way(
                 "GET /unstable/org.riverbendcommons.member/{}/{}",
