@@ -45,6 +45,7 @@ pub(crate) struct Thresholds {
     pub relay_above: usize,
     pub push_to_all_up_to: usize,
     pub chunks_above: usize,
+    pub long_gap: usize,
 }
 
 /// A stretch of time of which a server's disk keeps nothing.
@@ -75,7 +76,7 @@ impl Server {
     pub(crate) fn new(
         host: Host,
         manner: Manner,
-        Thresholds { relay_above, push_to_all_up_to, chunks_above }: Thresholds,
+        Thresholds { relay_above, push_to_all_up_to, chunks_above, long_gap }: Thresholds,
         trusts_witnesses: bool,
         network: &Network,
         folder: &Path,
@@ -95,6 +96,7 @@ impl Server {
             federation.relay_above = {relay_above}
             federation.push_to_all_up_to = {push_to_all_up_to}
             federation.chunks_above = {chunks_above}
+            federation.long_gap = {long_gap}
             federation.trust_witnesses = {trusts_witnesses}
             federation.extensions = {}
             federation.repair = {}",

@@ -16,6 +16,7 @@ use super::{
 use crate::{
     Error,
     history::{Push, Time, Usage},
+    oracle::Ix,
 };
 
 /// How a server fared after its outages. Times count from its last return.
@@ -25,7 +26,9 @@ pub struct CatchUp {
     pub missed: usize,
     /// Until it had shown all that was late, and showed new messages within 3 s again.
     pub level_ms: f64,
-    /// What it used from its first outage until it was level, for each event that was made meanwhile.
+    /// If its timelines had a gap: until it signed an event that descends from what it had missed.
+    pub filled_ms: Option<f64>,
+    /// What it used from its first outage until it was level and had filled any gap, for each event that was made meanwhile.
     pub cpu_us_per_event: Option<f64>,
     /// The longest that it took meanwhile to acknowledge a stand-in's transaction, connecting included.
     pub slowest_answer_ms: f64,
@@ -46,15 +49,16 @@ pub(super) fn judge(
     }
     findings.judged(Promise::Join, absences.len(), "returns");
     for (server, away) in absences {
-        match level_at(case, sightings, server, &away) {
-            Some(level) => all.push(CatchUp::of(case, server, away, level)?),
-            None => {
-                let detail = format!("{server} was never level again while the load lasted");
-                findings.violation(Promise::Join, detail);
-            }
-        }
+        let Some(level) = level_at(case, sightings, server, &away) else {
+            let detail = format!("{server} was never level again while the load lasted");
+            findings.violation(Promise::Join, detail);
+            continue;
+        };
+        let filled = filled_at(case, sightings, server, &away, findings);
+        all.push(CatchUp::of(case, server, away, level, filled)?);
     }
-    Ok(all.into_iter().max_by(|one, other| one.level_ms.total_cmp(&other.level_ms)))
+    let took = |it: &CatchUp| it.level_ms.max(it.filled_ms.unwrap_or_default());
+    Ok(all.into_iter().max_by(|one, other| took(one).total_cmp(&took(other))))
 }
 
 /// For each server that has been away: from its return until its user had sent, been heard, and read
@@ -99,17 +103,57 @@ fn level_at(case: &Case, sightings: &Sightings, server: &str, away: &Range<Time>
     None
 }
 
+/// A server can be level by passing over what it has missed. Unless its timelines have shown that, one of
+/// its own events must come to descend from it. A few may be left out, such as those that soft-fail.
+fn filled_at(
+    case: &Case,
+    sightings: &Sightings,
+    server: &str,
+    away: &Range<Time>,
+    findings: &mut Findings,
+) -> Option<Time> {
+    let missed = case.messages().filter(|(_, it)| it.origin != server && away.contains(&it.due));
+    let missed = Vec::from_iter(missed.map(|(ix, _)| ix));
+    let is_most = |has: &dyn Fn(Ix) -> bool| {
+        100 * missed.iter().filter(|&&ix| !has(ix)).count() <= missed.len()
+    };
+    if is_most(&|ix| sightings.first(server, ix).is_some()) {
+        return None;
+    }
+    let own = case.messages().filter(|(_, it)| it.origin == server && it.source.1 >= away.end);
+    let mut own = Vec::from_iter(own.map(|(ix, made)| (made.source.1, ix)));
+    own.sort_unstable();
+    let first = own.partition_point(|&(_, ix)| {
+        let ancestry = case.oracle.live_ancestry(ix);
+        !is_most(&|ix| ancestry.contains(&ix))
+    });
+    if own.is_empty() {
+        findings.doubt(format!("{server} signed nothing that could show its gap to be filled"));
+    } else if first == own.len() {
+        let detail = format!("{server} did not fill its gap while the load lasted");
+        findings.violation(Promise::Join, detail);
+    }
+    own.get(first).map(|&(at, _)| at)
+}
+
 impl CatchUp {
-    fn of(case: &Case, server: &str, away: Range<Time>, level: Time) -> Result<Self, Error> {
+    fn of(
+        case: &Case,
+        server: &str,
+        away: Range<Time>,
+        level: Time,
+        filled: Option<Time>,
+    ) -> Result<Self, Error> {
+        let done = level.max(filled.unwrap_or(level));
         let made_until =
             |end| case.made.iter().filter(|made| (away.start..end).contains(&made.due)).count();
         let is_since = |it: &&Usage| it.server == server && it.at >= away.start;
         let samples = Vec::from_iter(case.history.usage.iter().filter(is_since));
         let used = Usage::totals(&samples, |usage| Some(usage.cpu_us));
-        let used = used.into_iter().find(|&(at, _)| at >= level);
+        let used = used.into_iter().find(|&(at, _)| at >= done);
         let mut slowest = Duration::ZERO;
         case.history.pushes(|&Push { ref to, sent, done, .. }| {
-            if to == server && (away.end..level).contains(&sent) {
+            if to == server && (away.end..done).contains(&sent) {
                 slowest = slowest.max(done.since(sent));
             }
             Ok(())
@@ -117,6 +161,7 @@ impl CatchUp {
         Ok(Self {
             missed: made_until(away.end),
             level_ms: level.since(away.end).as_secs_f64() * 1e3,
+            filled_ms: filled.map(|at| at.since(away.end).as_secs_f64() * 1e3),
             cpu_us_per_event: used.map(|(at, cpu_us)| cpu_us as f64 / made_until(at).max(1) as f64),
             slowest_answer_ms: slowest.as_secs_f64() * 1e3,
         })

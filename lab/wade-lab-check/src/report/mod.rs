@@ -268,8 +268,10 @@ impl Report {
             time("Level again", Some(it.level_ms), &format!("after the surge; {at_best} at best"))
         });
         let caught_up = self.catch_up.as_ref().and_then(|it| {
+            let filled = it.filled_ms.map(|ms| units::duration(MILLISECOND.mul_f64(ms)));
+            let filled = filled.map(|it| format!("; gap filled in {it}")).unwrap_or_default();
             let note = format!(
-                "on {} events, at {} µs each; slowest answer {}",
+                "on {} events, at {} µs each; slowest answer {}{filled}",
                 count(it.missed),
                 units::number(it.cpu_us_per_event.unwrap_or_default()),
                 units::duration(MILLISECOND.mul_f64(it.slowest_answer_ms)),

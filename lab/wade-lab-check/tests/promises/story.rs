@@ -17,7 +17,7 @@ pub(crate) const HUB: usize = 0;
 pub(crate) const FAR: usize = 1;
 pub(crate) const NEWCOMER: usize = 2;
 const SERVERS: [&str; 3] = ["hub", "far", "newcomer"];
-const USERS: [&str; 3] = ["@alice:hub", "@bob:far", "@ada:newcomer"];
+pub(crate) const USERS: [&str; 3] = ["@alice:hub", "@bob:far", "@ada:newcomer"];
 
 pub(crate) fn ms(ms: u64) -> Time {
     Time(ms * 1000)

@@ -86,7 +86,7 @@ pub(super) async fn load(
             now: lab.recorder.now(),
             events: lab.ledger.made_count(),
             faults_ended: faults.is_finished(),
-            is_catching_up: scenario.aims.catch_up && !level.is_steady(lab),
+            is_catching_up: scenario.aims.catch_up && !level.is_steady(lab).await,
             arrivals: lab.arrivals.all(),
             deaths: lab.deaths.lock().clone(),
         };

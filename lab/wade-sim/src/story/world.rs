@@ -88,7 +88,9 @@ impl World {
         let chunks_above = [0, 4, 255][rng.random_range(..3_usize)];
         // In half of the rooms nothing takes the place of gossip, as in one of thousands of servers.
         let push_to_all_up_to = if count % 2 == 0 { 0 } else { 512 };
-        let thresholds = Thresholds { relay_above, push_to_all_up_to, chunks_above };
+        // In most rooms a server that has missed a few events reads the present first.
+        let long_gap = if chunks_above == 255 { 3000 } else { 2 };
+        let thresholds = Thresholds { relay_above, push_to_all_up_to, chunks_above, long_gap };
         tracing::info!("{thresholds:?} {twists:?}");
         // No notary could be sure to outlive the others.
         let trusts_witnesses = twists.contains(&Twist::Deaths);
