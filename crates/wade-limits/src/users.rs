@@ -16,6 +16,10 @@ pub const ARRIVING_BYTES: Budget =
 pub const REQUEST_BYTES: Quota =
     Quota { name: "user_request_bytes", each: 16 * MIB, light: 16 * MIB, total: usize::MAX };
 
+/// The messages that are waiting to be sent in one room. Half of the places are for users who have few waiting.
+pub const WAITING_SENDS: Quota =
+    Quota { name: "user_waiting_sends", each: 512, light: 2, total: 1024 };
+
 /// Requests that change something.
 pub const CHANGES: Rate = Rate::each("user_changes", 100, Duration::from_secs(10));
 

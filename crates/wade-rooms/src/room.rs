@@ -13,9 +13,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use ruma::{MilliSecondsSinceUnixEpoch, RoomId};
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedUserId, RoomId};
 use tokio::sync::watch;
 use wade_graph::{FullState, RoomVersion};
+use wade_limits::{Claims, users};
 use wade_store::StreamPosition;
 
 use self::policy::SendersTurns;
@@ -43,6 +44,7 @@ pub struct Room {
     status: watch::Receiver<Status>,
     send_gate: watch::Sender<SendGate>,
     in_flight: Arc<InFlight>,
+    waiting_sends: Claims<OwnedUserId>,
     policy_client: SharedPolicyClient,
     senders: SendersTurns,
     lag: Lag,
@@ -66,6 +68,7 @@ impl Room {
             writer,
             status,
             in_flight: Arc::default(),
+            waiting_sends: Claims::new(users::WAITING_SENDS),
             send_gate: watch::Sender::default(),
             policy_client,
             senders: SendersTurns::default(),

@@ -34,6 +34,9 @@ pub(super) async fn send_message(
     raw: Incoming,
     sticky_duration_ms: Option<u64>,
 ) -> Result<send_message::Response> {
+    // Redactions and changes of state need none, so that moderators can act in a room that is overloaded.
+    let place = rooms.get(&request.room_id).map(|it| it.place_to_send(session.user_id.clone()));
+    let _place = place.transpose()?;
     let (kind, content) = (request.event_type.to_string(), content_from(request.body.json())?);
     let transaction = transaction(&session, format!("send/{kind}"), request.txn_id);
     let kind = Draft::kind_named(&raw.path_args()[1]);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, OwnedUserId};
 use wade_graph::{Draft, Event, EventIndex, Membership, Verified};
+use wade_limits::{Claim, Exceeded};
 use wade_store::{
     Store,
     rooms::{ClientTransaction, LogIndex},
@@ -19,6 +20,11 @@ use crate::{
 impl Room {
     pub fn block_sends(&self) -> SendBlock {
         SendBlock::new(&self.send_gate)
+    }
+
+    /// A place among the messages that wait to be sent, to be held until the answer (ruling 35).
+    pub fn place_to_send(&self, sender: OwnedUserId) -> Result<Claim<OwnedUserId>, Exceeded> {
+        self.waiting_sends.take(sender, 1)
     }
 
     /// Waits until there is no [`SendBlock`]. Whoever answers a user about the room calls this first.

@@ -5,5 +5,6 @@ mod moderating;
 mod much_state;
 mod refusals;
 mod restarts;
+mod sends;
 mod sources;
 mod timeline;
