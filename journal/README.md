@@ -102,6 +102,7 @@ is the machine's load average.
 - [Where the main job's time goes](where-the-time-goes.md)
 - [A gap of any length closes](long-gaps.md)
 - [A pushed backlog waits on disk, and is taken in order](the-spool.md)
+- [Behind a long gap, the present comes first](the-present-first.md)
 - [One budget of memory, and few threads](one-budget-of-memory.md)
 - [Whatever a server has spreads](spreading-events.md)
 - [The queue of EDUs](edu-queue.md)

@@ -270,7 +270,10 @@ fn log_index(view: &View, id: &EventId) -> wade_rooms::Result<Option<Option<LogI
 /// An event outside the log, such as state from before a join, comes before all that is in it.
 async fn own_log_index(room: &Room, event: &EventId) -> Result<LogIndex> {
     let event = event.to_owned();
-    let found = room.read(move |view| log_index(view, &event)).await?;
+    let found = room.read(move |view| -> wade_rooms::Result<_> {
+        view.find(&event)?.map(|event| view.row_for_a_receipt(event.index)).transpose()
+    });
+    let found = found.await?;
     match found.ok_or_else(|| MatrixError::not_found("No such event"))? {
         Some(row) => Ok(room.read(move |view| view.last_row_read_with(row)).await?),
         None => Ok(LogIndex::MIN),

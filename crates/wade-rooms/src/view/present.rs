@@ -1,10 +1,10 @@
 //! Both ends of [showing the present](crate::engine::receive::ahead) before a gap is filled: what a
-//! witness gives a server that is behind, and the order in which that server's bridges get it.
+//! witness gives a server that is behind, and what that means for its bridges and receipts.
 
 use std::{collections::BTreeMap, ops::Range};
 
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, ServerName, api::Direction};
-use wade_graph::{Change, Event, Graph, Membership, Prefix, RoomState, State};
+use wade_graph::{Change, Event, EventIndex, Graph, Membership, Prefix, RoomState, State};
 use wade_store::rooms::{Display, EventMeta, LogIndex, LogRow};
 
 use crate::{Disclosed, LogEntry, ReportedRemoval, Result, View, engine::READINGS_FIELD};
@@ -145,6 +145,20 @@ impl View {
             }));
         }
         Ok(Some(removals))
+    }
+
+    /// The row up to which a receipt for `event` reads. A gap that was filled before an early message's verdict
+    /// is read with it, unless the timeline has shown later messages meanwhile.
+    pub fn row_for_a_receipt(&self, event: EventIndex) -> Result<Option<LogIndex>> {
+        let meta = self.meta(event)?;
+        if let Some((early, judged)) = meta.shown_early.zip(meta.log_index) {
+            let later =
+                self.log(early.next()..judged, Direction::Forward, Display::Live, SCREEN)?;
+            if later.iter().any(|it| it.event.state_key().is_none()) {
+                return Ok(Some(early));
+            }
+        }
+        Ok(meta.log_index.or(meta.shown_early))
     }
 
     /// The news in up to `limit` rows, for a reader that cannot take a gap after what follows it. A message

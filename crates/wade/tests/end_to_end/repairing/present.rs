@@ -188,6 +188,48 @@ async fn a_mention_from_the_gap_notifies() {
 }
 
 #[tokio::test]
+async fn a_receipt_for_a_message_that_was_shown_ahead_covers_no_later_one() {
+    let mut scene = Scene::new().await;
+    let missed = scene.night().await;
+    scene.home.server.start().await;
+    let Scene { hub, room, bob, .. } = &scene;
+    let first = scene.ada_hears("Good morning").await;
+    let mention = json!({ "body": "Look", "m.mentions": { "user_ids": [bob.id] } });
+    let last = hub.user.send(room, "m.room.message", mention).await;
+    bob.sees(room, &last).await;
+    scene.let_the_gap_fill();
+    scene.ends_with(&with(missed, &["Good morning", "Look"])).await;
+
+    bob.reads(room, "m.read", &escape(&first), json!({})).await.ok();
+    assert_eq!(unread(bob, room).await[1], 1);
+    bob.reads(room, "m.read", &escape(&last), json!({})).await.ok();
+    assert_eq!(unread(bob, room).await, [0, 0]);
+}
+
+#[tokio::test]
+async fn a_server_whose_users_were_all_banned_in_the_gap_is_given_nothing_of_the_present() {
+    let mut scene = Scene::new().await;
+    scene.night().await;
+    for user in [&scene.home.user, &scene.bob] {
+        scene.hub.user.act(&scene.room, "ban", user).await.ok();
+    }
+    let secret = scene.hub.user.say(&scene.room, "Secret").await;
+    scene.deputy.gets(&scene.room, &secret).await;
+    scene.home.server.start().await;
+    scene.home.user.sync(None).await;
+    scene.hub.gate.is_asked(".present/").await;
+
+    scene.let_the_gap_fill();
+
+    scene
+        .home
+        .user
+        .sync_until("Ada is out", |sync| sync["rooms"]["join"][&scene.room].is_null().then_some(()))
+        .await;
+    assert!(!scene.home.server.stored_text().contains("Secret"));
+}
+
+#[tokio::test]
 async fn a_user_who_was_put_out_in_the_gap_reads_nothing_of_the_present_even_after_a_crash() {
     for action in ["ban", "kick"] {
         let mut scene = Scene::new().await;

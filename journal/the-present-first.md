@@ -1,0 +1,58 @@
+# Behind a long gap, the present comes first
+
+## The problem
+
+Pushes and pulls go oldest first, so the first live message showed with the backlog's last. After a fork 10,000 deep, live messages were 6 to 45 s late.
+A server that had missed 150,000 events showed nothing new for 42 s. The wait was the intake of the backlog, and not the resolution.
+
+## Options
+
+| | for | against |
+|---|---|---|
+| Join again at the present, as ruling 23 first said | Closed rooms and live changes of state count at once. | Two growing stretches of log and two states. A witness's word replaces a derived state, and in a fork both sides turn partial. A newcomer's memory, about 330 MiB. Not built. |
+| Make the live events pending, and show them early | No new mechanism. | A night's fill would add about 80,000 pending events, and each starts a search from the far end, which costs ten times as much as a pull. Not built. |
+| **Store the live messages and show them, without making them pending** | No new kind of state. A prototype of 300 lines gave 0.7 s in the fork, and 0.8 s after the return. | Only open rooms, and only messages. |
+
+## What the prototype lacked
+
+**The guard.** A user who was banned in the gap read the present. The first plan was to fetch the differing join rules, history visibility, ACL and member events, and hold them as pending restrictions.
+But in `deep-fork` each side removes the other's members by the thousand, and each pending ban would start a search. And a check on our side adds nothing against a liar, which can name what it likes.
+So the witness does the part that only it can do:
+
+- It gives nothing unless the room is open there, and gives only messages whose own state shares history. The ACL and a server without members are refused as on any route.
+- It names our users who are out. It compares states under our prefix, from the latest event that we name, through each message, to its current state. That costs what differs.
+
+Those names only withhold, so they are not verified. They are saved in the commit that shows the first message, and are one more list among the unsettled restrictions, so no reader has new code.
+With the names removed from the answers, both tests of a banned reader fail. Sticky messages pass every test of the state, so they are not shown ahead.
+
+A witness that hides a ban has our banned user read what it could have handed to them itself. Asking two witnesses would halve that trust, and double the requests. It is not built.
+
+**A verdict if the witness dies.** The plan was to put each message in the spool too. That is a second write, and in a fork both sides have the same depths, so the spool would hand them to the room at once.
+They are stored already. So the engine keeps one cursor, at the oldest without a verdict. When no reading or pull is under way it makes 32 of them pending, and the ordinary search takes over.
+
+**Bridges.** A bridge reads the log, which has a second, hidden row where a message gets its verdict. For the rows of a reading it takes that one instead.
+If a verdict cannot come, the early rows are released to it, or it would never have what its room's clients have.
+
+**Notices.** The prototype made ten `limited` syncs in 43 s, and each cut live messages out of a timeline. Now there is one when the gap opens, and none until the reading ends.
+
+**Receipts.** A receipt for an early message stood at the row of its verdict. That was a second later before, and is now minutes later, so it cleared the mentions in between. A test found that.
+
+**Overload.** A message that is shown ahead is verified and written twice. On a machine that is short, the reading could keep the gap from ever closing. So it stops if the pull does not outrun the room.
+
+**When to begin.** A rule by time would make the order of a timeline depend on how busy the machine is. So it goes by the witness's count of the events that we lack. 3,000 take a second or two to pull.
+
+## The checker
+
+It took a server for level as soon as a `limited` sync had passed the gap, so a server that never filled it under load would have passed. It now asks for an event of that server's own which descends from what it missed.
+And it took a message that only an empty `limited` sync had passed for a stall until the end of the run, 100 s in `all-back`. That figure now ends at the last such sync.
+
+## Figures
+
+FIGURES
+
+## What stands in the way
+
+- **Plain witnesses.** The newest spooled events could be shown in the same way, but nobody would name our users' removals. A `make_join` for each local user would show bans and join rules, and not the history visibility.
+- **Closed rooms.** A witness could say that nothing which decides who reads has changed. Its word would then let readers in, which none does today.
+- **The first 1.5 s after a restart** are the wait for peers to confirm our heads. The reading has begun by then.
+- **Three sides.** One witness is read, and it passes on only what it has authorized.
