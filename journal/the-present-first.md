@@ -23,7 +23,8 @@ So the witness does the part that only it can do:
 - It names our users who are out. It compares states under our prefix, from the latest event that we name, through each message, to its current state. That costs what differs.
 
 Those names only withhold, so they are not verified. They are saved in the commit that shows the first message, and are one more list among the unsettled restrictions, so no reader has new code.
-With the names removed from the answers, both tests of a banned reader fail. Sticky messages pass every test of the state, so they are not shown ahead.
+With the names removed from the answers, both tests of a banned reader fail. A message need not follow a state that we know, as other early ones must where the history visibility was ever changed: that is most old rooms, and the witness has seen its state.
+Sticky messages pass every test of the state, so they are not shown ahead.
 
 A witness that hides a ban has our banned user read what it could have handed to them itself. Asking two witnesses would halve that trust, and double the requests. It is not built.
 
@@ -37,6 +38,9 @@ If a verdict cannot come, the early rows are released to it, or it would never h
 
 **Receipts.** A receipt for an early message stood at the row of its verdict. That was a second later before, and is now minutes later, so it cleared the mentions in between. A test found that.
 
+**A way back to pending.** A pending event has its stored parents made pending too. So one pushed message, or a head that a comparison named, drew in everything that had been shown ahead, back to the nearest change of state.
+A test counted 20 where it expected none. While the reading lasts, a child now only waits for such a parent.
+
 **Overload.** A message that is shown ahead is verified and written twice. On a machine that is short, the reading could keep the gap from ever closing. So it stops if the pull does not outrun the room.
 
 **When to begin.** A rule by time would make the order of a timeline depend on how busy the machine is. So it goes by the witness's count of the events that we lack. 3,000 take a second or two to pull.
@@ -48,7 +52,21 @@ And it took a message that only an empty `limited` sync had passed for a stall u
 
 ## Figures
 
-FIGURES
+Single runs on eight cores of a busy machine, without link-time optimization. The figures from before are from other days and seeds. Each run that ended kept every promise that it tried.
+
+| | before | now |
+|---|---|---|
+| `deep-fork-short`, seed 64002: the latest live message | 5.7 s, and 15 s on busy cores | 1.7 s |
+| the right state everywhere | | 5.8 s |
+| `night-away-short`, seed 64001, 102,000 events: the user converses | 42 s for 150,000 | 2.1 s |
+| the gap is filled; private memory | | 31 s; 101 MiB |
+| `night-away`, seed 64004, a million events: private memory after two minutes of the fill | | 107 MiB |
+| `all-back`, seed 64003: a user converses, median and worst | | 3.3 s; 5.7 s |
+| the worst private memory | | 321 MiB |
+
+`night-away` was stopped two minutes into the fill, so it has no verdict. Until then 99% of the live events were shown within 3 s, and one sync was `limited`. Changes of state are 0.7% of them.
+In `all-back` the servers that had never been away or cut off had no `limited` sync, and showed 98% within 3 s while the last island came back. One returning server took twice the memory of any other, which is not traced.
+
 
 ## What stands in the way
 

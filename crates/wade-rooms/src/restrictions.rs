@@ -132,9 +132,20 @@ impl Unsettled {
     }
 
     pub(crate) fn has_a_removal_on(&self, server: &ServerName) -> bool {
+        self.removals_on(server).next().is_some()
+    }
+
+    /// The leaves and bans of the users of `server`, each with its slot.
+    pub(crate) fn removals_on(
+        &self,
+        server: &ServerName,
+    ) -> impl Iterator<Item = (Slot, EventHash)> {
         let [first, last] =
             [0, u8::MAX].map(|it| Target::User(Prefix::server(server), Slot([it; 32])));
-        self.aimed_at(first, last).next().is_some()
+        self.aimed_at(first, last).filter_map(|(removal, _)| match removal.target {
+            Target::User(_, slot) => Some((slot, removal.event)),
+            Target::Newcomers | Target::Servers => None,
+        })
     }
 
     fn aimed_at(

@@ -34,8 +34,6 @@ const SILENCE: Duration = Duration::from_secs(2);
 /// How many witnesses are asked, and how long after each other.
 const ASKED: usize = 4;
 const HEAD_START: Duration = Duration::from_millis(250);
-/// We are level once the witness's heads come within this time.
-const LEVEL_WITHIN: Duration = Duration::from_secs(1);
 /// The least time between two readings of a room.
 const PAUSE: Duration = Duration::from_secs(1);
 
@@ -195,13 +193,14 @@ impl Round {
         request: present::Request,
         first: present::Response,
     ) -> Result<End> {
-        let heads = Mutex::new(first.heads.clone());
+        let (heads, long_gap) = (Mutex::new(first.heads.clone()), self.shared.readings.long_gap);
         let fill = pin!(async {
             loop {
-                let (began, heads) = (Instant::now(), heads.lock().clone());
+                let (before, heads) = (self.log_end(), heads.lock().clone());
                 match self.pull(&heads).await {
-                    Ok(_) if began.elapsed() < LEVEL_WITHIN => break,
-                    Ok(_) => {}
+                    // Much may have been said meanwhile.
+                    Ok(_) if self.log_end().saturating_sub(before) > long_gap => {}
+                    Ok(_) => break,
                     Err(_) => time::sleep(PAUSE).await,
                 }
             }

@@ -36,8 +36,10 @@ impl View {
         are_we_behind: bool,
     ) -> Result<Present> {
         let status = &self.status;
-        let may_tell =
-            !status.is_unwitnessed() && status.catching_up.is_none() && self.is_open()?;
+        let may_tell = !status.attested.has_a_removal_on(server)
+            && !status.is_unwitnessed()
+            && status.catching_up.is_none()
+            && self.is_open()?;
         let base = self.latest_of(known)?.and_then(|it| it.state_after_for_reading());
         let Some(base @ RoomState::Full(_)) = base.filter(|_| may_tell) else {
             return Ok(Present::default());
@@ -122,6 +124,13 @@ impl View {
         server: &ServerName,
     ) -> Result<Option<Vec<ReportedRemoval>>> {
         let mut found = BTreeMap::new();
+        // Our own current state may lack these yet.
+        let unsettled = self.status.restrictions.unsettled();
+        let unsettled = unsettled.iter().flat_map(|list| list.removals_on(server));
+        for (slot, by) in unsettled.take(ReportedRemoval::MOST + 1) {
+            let member = self.status.state.known().get(self, slot)?;
+            found.extend(member.map(|it| ((slot, Some(by)), it.event)));
+        }
         for [before, after] in states.array_windows() {
             for Change { old, new, .. } in before.diff(self, *after, Prefix::server(server))? {
                 let puts_out = match new.and_then(|it| it.membership) {

@@ -1,7 +1,7 @@
 //! Showing the room's present while a long gap is filled behind it (ruling 23, journal/the-present-first.md).
 //!
 //! During a *reading* a witness gives us its newest messages. Each is stored and [shown
-//! early](super::early_messages), on the same terms as any other. But it is not pending, so it takes no memory
+//! early](super::early_messages), if the room is open. But it is not pending, so it takes no memory
 //! and starts no search: the pull that fills the gap brings it again in its turn, and it is authorized then.
 //! If no pull does, the oldest that lack a verdict are made pending, a few at a time.
 //!
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventIndex, Graph, Pdu};
 use wade_store::{
     Batch,
-    rooms::{Display, LogIndex, LogRow},
+    rooms::{Display, EventMeta, LogIndex, LogRow},
 };
 
 use super::intake::Arrival;
@@ -95,6 +95,13 @@ impl Ahead {
         self.readings.last().is_some_and(|it| it.end == LogIndex::MAX)
     }
 
+    /// Whether the reading that goes on has shown that message. If it became pending for a child's sake, so would
+    /// all before it.
+    pub(super) fn is_left_to_the_pull(&self, message: &EventMeta) -> bool {
+        let reading = self.readings.last().filter(|_| self.is_reading());
+        reading.zip(message.shown_early).is_some_and(|(rows, row)| rows.contains(&row))
+    }
+
     pub(crate) fn awaits_verdicts(&self) -> bool {
         self.unjudged.is_some()
     }
@@ -157,6 +164,7 @@ impl Engine {
         Ok(shown)
     }
 
+    /// The witness has seen that its state shares history, so it need not follow a state that we know.
     /// A sticky message is read by every member whatever the state, so no removal would keep them from it.
     fn may_be_shown_ahead(&mut self, message: &Event) -> Result<bool> {
         let meta = self.buffer.meta(message.index)?;
@@ -168,7 +176,7 @@ impl Engine {
             && self.deeper_one_shown(message)?.is_none()
             && self.may_be_shown_early_if(message, |_, join| join.log_index.is_none())?
             && self.display(message, Arrival::Pushed)? == Display::Live
-            && self.has_readers_without_state(message, &meta)?)
+            && self.announced.local_members() > 0)
     }
 
     fn show_one_ahead(
@@ -222,6 +230,7 @@ impl Engine {
         if self.ahead.is_reading() {
             self.ahead.end_reading(self.log.end());
             self.gap_notices.end_pause();
+            self.pending.look_at_all();
         }
     }
 
@@ -256,6 +265,7 @@ impl Engine {
         if from < self.log.start() {
             // Nobody reads what an earlier participation has left without a state.
             self.ahead.end_reading(self.log.start());
+            self.gap_notices.end_pause();
             (*self.ahead.unjudged, self.ahead.awaited) = (None, None);
             return Ok(());
         }

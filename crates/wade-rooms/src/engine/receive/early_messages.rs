@@ -190,11 +190,7 @@ impl Engine {
     }
 
     /// Any other message waits without a row, so that it has its place in the timeline once its state is known.
-    pub(super) fn has_readers_without_state(
-        &mut self,
-        message: &Event,
-        meta: &EventMeta,
-    ) -> Result<bool> {
+    fn has_readers_without_state(&mut self, message: &Event, meta: &EventMeta) -> Result<bool> {
         if self.announced.local_members() == 0 {
             return Ok(false);
         } else if meta.grounds.known_ancestor.is_some() {

@@ -10,7 +10,7 @@ use super::Member;
 use crate::{
     appservices::bridge::Bridge,
     harness::{Gate, Port, Puppet, Speaks, User, World, escape, eventually, metric},
-    joining::{Pen, converge, has_membership, pdu, promote, until_unflagged},
+    joining::{Pen, converge, has_membership, pdu, promote, push, until_unflagged},
     push::unread,
 };
 
@@ -47,6 +47,9 @@ impl Scene {
         let options = json!({ "preset": "public_chat", "name": "Workshop", "room_version": "12" });
         let (room, bob) = (hub.user.create_room(options).await, home.server.user("bob").await);
         deputy.user.join(&room, hub.name()).await;
+        // Of such a room, `home` cannot tell by itself that history was always shared.
+        let shared = json!({ "history_visibility": "shared", "org.example.edited": true });
+        hub.user.set_state(&room, "m.room.history_visibility", shared).await;
         promote(&hub.user, &room, &deputy.user.id).await;
         for user in [&home.user, &bob] {
             user.join(&room, hub.name()).await;
@@ -154,7 +157,6 @@ async fn new_messages_are_shown_before_the_gap_and_bridges_get_the_gap_first() {
     let operator = home.server.client().with_token(&home.server.operator_token());
     let status = operator.get("/_wade/admin/v1/status").await.ok();
     assert!(status["rooms"][0]["gap_events"].as_u64() >= Some(30), "{status}");
-    assert_eq!(status["rooms"][0]["pending_events"], 0);
 
     let mut following = home.user.following(home.user.token_now().await);
     scene.let_the_gap_fill();
@@ -168,6 +170,28 @@ async fn new_messages_are_shown_before_the_gap_and_bridges_get_the_gap_first() {
     scene.ends_with(&with(missed, &["Good morning"])).await;
     let is_over = async || (metric(metrics, "wade_gap_events").await == 0.0).then_some(());
     eventually("no gap is left", is_over).await;
+}
+
+#[tokio::test]
+async fn a_pushed_message_does_not_make_those_pending_that_were_shown_ahead_of_it() {
+    let mut scene = Scene::new().await;
+    let member = Puppet::new(&scene.world).await;
+    let pen = Pen::of(&member, &scene.hub.server, &scene.hub.user, &scene.room).await;
+    converge(&scene.home.user, &scene.hub.user, &scene.room).await;
+    scene.night().await;
+    scene.home.gate.release();
+    [&scene.hub, &scene.deputy].iter().for_each(|it| scene.home.gate.shut_out(it.name()));
+    scene.home.server.start().await;
+    let last = scene.ada_hears("Good morning").await;
+    let message = pen.at_depth(60).message("Pushed", &last);
+
+    push(&member, &scene.home.server, &[pdu(&message)]).await.ok();
+
+    scene.is_asked_again(&scene.hub.gate).await;
+    // Besides that one, a comparison may have named the hub's head.
+    assert!((1.0..5.0).contains(&metric(&scene.metrics, "wade_pending_events").await));
+    scene.let_the_gap_fill();
+    scene.bridge.receives_event(message.id().as_str()).await;
 }
 
 #[tokio::test]
