@@ -74,8 +74,8 @@ mod view;
 mod writer;
 
 pub use wade_store::rooms::{
-    ClientTransaction, Display, HistoryIndex, LogIndex, Mark, MembershipRecord, OutboxIndex,
-    Outside, PackedEvent, StateBefore,
+    ClientTransaction, Display, HistoryIndex, KnownHashes, LogIndex, Mark, MembershipRecord,
+    OutboxIndex, Outside, PackedEvent, StateBefore,
 };
 
 #[cfg(all(fuzzing, not(test)))]
@@ -119,6 +119,7 @@ pub use self::{
         Absence, Access, CommonDescendant, Cut, Disclosed, Excerpt, GapReach, HeadStatus,
         HistoryPage, HistorySince, Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp,
         Missed, Order, Outgoing, Present, Scroll, Shown, StateAccess, StateIds, SynapseScroll,
-        View, WalkBack, precheck::Precheck,
+        View, WalkBack,
+        precheck::{AllowedStandpoints, Precheck},
     },
 };

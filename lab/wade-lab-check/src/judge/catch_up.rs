@@ -144,16 +144,16 @@ impl CatchUp {
         level: Time,
         filled: Option<Time>,
     ) -> Result<Self, Error> {
-        let done = level.max(filled.unwrap_or(level));
+        let end = level.max(filled.unwrap_or(level));
         let made_until =
             |end| case.made.iter().filter(|made| (away.start..end).contains(&made.due)).count();
         let is_since = |it: &&Usage| it.server == server && it.at >= away.start;
         let samples = Vec::from_iter(case.history.usage.iter().filter(is_since));
         let used = Usage::totals(&samples, |usage| Some(usage.cpu_us));
-        let used = used.into_iter().find(|&(at, _)| at >= done);
+        let used = used.into_iter().find(|&(at, _)| at >= end);
         let mut slowest = Duration::ZERO;
         case.history.pushes(|&Push { ref to, sent, done, .. }| {
-            if to == server && (away.end..done).contains(&sent) {
+            if to == server && (away.end..end).contains(&sent) {
                 slowest = slowest.max(done.since(sent));
             }
             Ok(())
