@@ -48,7 +48,8 @@ A test counted 20 where it expected none. While the reading lasts, a child now o
 ## The checker
 
 It took a server for level as soon as a `limited` sync had passed the gap, so a server that never filled it under load would have passed. It now asks for an event of that server's own which descends from what it missed.
-And it took a message that only an empty `limited` sync had passed for a stall until the end of the run, 100 s in `all-back`. That figure now ends at the last such sync.
+It still takes a message that only an empty `limited` sync has passed for a stall until the end of the run, 100 s in `all-back`. That figure is not judged.
+To end it at the last such sync was tried and undone, since a gap that came before an event's parent then counted as having held it.
 
 ## Figures
 

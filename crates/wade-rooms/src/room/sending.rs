@@ -22,7 +22,7 @@ impl Room {
         SendBlock::new(&self.send_gate)
     }
 
-    /// A place among the messages that wait to be sent, to be held until the answer (ruling 35).
+    /// A place among the messages that wait to be sent, to be held until the answer (ruling 22).
     pub fn place_to_send(&self, sender: OwnedUserId) -> Result<Claim<OwnedUserId>, Exceeded> {
         self.waiting_sends.take(sender, 1)
     }

@@ -96,12 +96,6 @@ impl Sightings {
         bans.is_some_and(|bans| bans.iter().any(obeyed)) && self.first(server, event).is_none()
     }
 
-    /// A limited sync with no events does not show what it has [passed](Self::passed). But what a server holds
-    /// and has never shown, it had passed by its last one.
-    pub(crate) fn last_gap_after(&self, server: &str, due: Time) -> Option<Time> {
-        self.0.get(server)?.gaps.last().map(|&(at, _)| at).filter(|&at| at >= due)
-    }
-
     /// When a server's clients saw an event or, failing that, a limited sync went past it. A server
     /// that stalls and then sends a gap must not look as if it never stalled.
     ///

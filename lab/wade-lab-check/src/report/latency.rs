@@ -37,8 +37,7 @@ fn journey(case: &Case, sightings: &Sightings, ix: Ix, made: &Made) -> Option<Jo
         let hidden = || case.holdings.get(server).is_none_or(|it| it.hides(ix));
         let shown = sightings.passed(case.oracle, server, ix, made.due);
         let shown = shown.or_else(|| {
-            let at_the_latest = sightings.last_gap_after(server, made.due).unwrap_or(case.end);
-            (!hidden() && case.last_participation(server).is_some()).then_some(at_the_latest)
+            (!hidden() && case.last_participation(server).is_some()).then_some(case.end)
         });
         shown.filter(|&at| at < participation.until).map(|at| (server, at))
     });

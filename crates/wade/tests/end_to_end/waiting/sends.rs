@@ -1,4 +1,4 @@
-//! The messages that wait to be sent in a room are bounded (ruling 35).
+//! The messages that wait to be sent in a room are bounded (ruling 22).
 
 use std::pin::pin;
 
