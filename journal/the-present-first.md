@@ -42,6 +42,8 @@ If a verdict cannot come, the early rows are released to it, or it would never h
 A test counted 20 where it expected none. While the reading lasts, a child now only waits for such a parent.
 
 **Overload.** A message that is shown ahead is verified and written twice. On a machine that is short, the reading could keep the gap from ever closing. So it stops if the pull does not outrun the room.
+That may not be enough. With forty servers and a surge of 45 s, four readings began, and the room was level 136 s after the surge. With readings turned off it was level after 35 s. Those are single runs, and the machine was busier in the first.
+So no reading begins in a room that has been behind for 10 s. That rule has not been measured. Both runs broke `join` by late echoes, and no server passed 254 MiB.
 
 **When to begin.** A rule by time would make the order of a timeline depend on how busy the machine is. So it goes by the witness's count of the events that we lack. 3,000 take a second or two to pull.
 

@@ -70,6 +70,11 @@ impl Lag {
         self.at(Instant::now()).map(|behind| behind.end)
     }
 
+    /// For how long the room has been behind.
+    pub fn so_far(&self) -> Duration {
+        self.at(Instant::now()).map_or(Duration::ZERO, |behind| behind.start.elapsed())
+    }
+
     /// How much of a long gap is still to be fetched, by a witness's word. It is 0 unless one is being read.
     pub fn events_left(&self) -> u64 {
         self.events_left.load(Ordering::Relaxed)

@@ -111,6 +111,8 @@ impl Round {
         }
         match self.shared.readings.filled_until.lock().entry(self.room.id().to_owned()) {
             Entry::Occupied(mut known) => *known.get_mut() = last.or(known.get_mut().take()),
+            // After an outage a gap is long from the start. This one has grown while the room did its best.
+            Entry::Vacant(_) if self.room.lag().so_far() > TIME_TO_GAIN => {}
             Entry::Vacant(place) => {
                 place.insert(last);
                 spawn(self.clone().read_the_present());
