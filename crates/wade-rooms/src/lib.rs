@@ -90,9 +90,9 @@ pub use self::{
     disputed_past::DisputedPast,
     disputes::{Dispute, Disputes},
     engine::{
-        Arrival, Authenticity, Backfilled, Credence, Gap, Giver, History, JoinTemplate, KeySearch,
-        MemberBatch, Members, Placement, Reception, Removal, Replay, Replayed, SendCondition, Stop,
-        Unstorable, is_dummy,
+        Arrival, Authenticity, Backfilled, Credence, Gap, Giver, Glimpse, History, JoinTemplate,
+        KeySearch, MemberBatch, Members, Placement, Reception, Removal, Replay, Replayed,
+        SendCondition, Stop, Unstorable, is_dummy,
     },
     error::{Error, PolicyRefusal, Result},
     expiry::Sweep,
@@ -105,6 +105,7 @@ pub use self::{
     lag::Lag,
     link::Link,
     prechecked::Prechecked,
+    restrictions::ReportedRemoval,
     room::{Comparison, JoinAnswer, PolicyClient, Room, SuppliedState},
     room_locks::RoomLocks,
     rooms::Rooms,
@@ -119,8 +120,8 @@ pub use self::{
     view::{
         Absence, Access, CommonDescendant, Cut, Disclosed, Excerpt, GapReach, HeadStatus,
         HistoryPage, HistorySince, Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp,
-        Missed, Order, Outgoing, Scroll, Shown, StateAccess, StateIds, SynapseScroll, View,
-        WalkBack,
+        Missed, Order, Outgoing, Present, Scroll, Shown, StateAccess, StateIds, SynapseScroll,
+        View, WalkBack,
         precheck::{AllowedStandpoints, Precheck},
     },
 };
