@@ -32,6 +32,7 @@ mod pace;
 pub(crate) mod peer;
 mod query;
 mod read_limiter;
+mod referral;
 mod send;
 mod servers;
 mod state;

@@ -16,6 +16,7 @@ pub mod heads;
 pub mod manifest;
 pub mod member;
 pub mod missed;
+pub mod referral;
 pub mod servers;
 pub mod states;
 

@@ -42,6 +42,7 @@ use wade_rooms::{Room, Rooms};
 use wade_tasks::spawn_service;
 
 use self::driver::{Driver, Handle};
+pub use self::{comparison::has_small_state, machine::TO_CONFIRM, roll_call::TIME_TO_ANSWER};
 use crate::peer_client::PeerClients;
 
 const MAX_DISPUTES: usize = 64;

@@ -23,6 +23,7 @@ use wade_net::XMatrix;
 use wade_protocol::{
     ExtensionMode, PREFER,
     fast_join::{KeyHints, MAX_LISTED, PREFERENCE},
+    referral,
 };
 use wade_rooms::{Display, LogIndex, Result, Room, View};
 use wade_tasks::spawn;
@@ -40,6 +41,7 @@ const RECENT_EVENTS: usize = 128;
 pub(crate) struct Applicant {
     pub(super) claims_to_be: OwnedServerName,
     pub(super) is_fast_join: bool,
+    pub(super) takes_referrals: bool,
     /// It ends with the request, which paid for it. A key that it has asked for still arrives.
     proof: Option<AbortOnDropHandle<wade_http::Result<Peer>>>,
 }
@@ -48,23 +50,34 @@ impl Satisfies<ServerSignatures> for Applicant {}
 
 impl Caller<Api> for Applicant {
     async fn authenticate(request: &Incoming, api: &Api) -> wade_http::Result<Self> {
-        let is_fast_join = api.extension_mode == ExtensionMode::Extended
-            && request.http().headers().get(PREFER).is_some_and(|value| value == PREFERENCE);
+        let is_fast_join =
+            api.extension_mode == ExtensionMode::Extended && prefers(request, PREFERENCE);
+        let takes_referrals = is_fast_join && prefers(request, referral::PREFERENCE);
         let is_stranger = |claim: &XMatrix| {
             is_fast_join && api.keys.request_key(&claim.origin, &claim.key_id).is_none()
         };
         let Some(claim) = XMatrix::of(request.http()).filter(is_stranger) else {
             let Peer(claims_to_be) = Peer::authenticate(request, api).await?;
-            return Ok(Self { claims_to_be, is_fast_join, proof: None });
+            return Ok(Self { claims_to_be, is_fast_join, takes_referrals, proof: None });
         };
         let (request, api) = (request.clone(), api.clone());
         let proof = spawn(async move { Peer::authenticate(&request, &api).await });
         Ok(Self {
             claims_to_be: claim.origin,
             is_fast_join,
+            takes_referrals,
             proof: Some(AbortOnDropHandle::new(proof)),
         })
     }
+}
+
+/// A proxy may join the header's lines by commas.
+fn prefers(request: &Incoming, preference: &str) -> bool {
+    let lines = request.http().headers().get_all(PREFER).into_iter();
+    lines
+        .filter_map(|it| it.to_str().ok())
+        .flat_map(|it| it.split(','))
+        .any(|it| it.trim() == preference)
 }
 
 impl Applicant {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures_util::future::OptionFuture;
+use http::StatusCode;
 use ruma::{
     CanonicalJsonObject, OwnedUserId, RoomId, RoomVersionId, ServerName, UserId,
     api::{
@@ -35,6 +36,7 @@ use super::{
     key_hints::{Applicant, KeyHintCache, is_open_to_all},
     offer::Offer,
     peer::Peer,
+    referral,
     welcome::Welcome,
 };
 use crate::{
@@ -63,6 +65,14 @@ pub(crate) async fn make_join(
     if is_open.transpose().map_err(Denial::from)? != Some(true) {
         applicant.prove().await?;
     }
+    let user = &request.user_id;
+    let may_refer = applicant.takes_referrals && user.server_name() == applicant.claims_to_be;
+    let referring = room.as_ref().filter(|_| may_refer);
+    if let Some(room) = referring
+        && let Some(refusal) = referral::instead_of_waiting(&resident.keys, room, user).await?
+    {
+        return Err(refusal);
+    }
     match resident.join_template(&applicant.claims_to_be, &request).await {
         Ok(offer) => {
             let key_hints =
@@ -73,8 +83,16 @@ pub(crate) async fn make_join(
                 ..offer
             }))
         }
-        // The reason may be that this user is banned, which is for their own server to hear.
-        Err(denial) => applicant.prove().await.and(Err(denial.into())),
+        Err(denial) => {
+            let denial = MatrixError::from(denial);
+            if let Some(room) = referring.filter(|_| denial.status() == StatusCode::NOT_FOUND)
+                && let Some(refusal) = referral::after_waiting(&resident.keys, room, user).await?
+            {
+                return Err(refusal);
+            }
+            // The reason may be that this user is banned, which is for their own server to hear.
+            applicant.prove().await.and(Err(denial))
+        }
     }
 }
 

@@ -161,6 +161,7 @@ impl Remote {
 
     /// Asks `servers` in turn to `make` an offer and has `send` return it signed, until one's answer
     /// has been brought to `conclude`. Two sends may be under way at once, but only one conclusion.
+    /// An offer comes with the server that made it, which need not be the one that was asked.
     pub(super) async fn handshake<Make, Send, Answer, Conclude>(
         &self,
         wish: &MembershipRequest,
@@ -170,14 +171,10 @@ impl Remote {
         conclude: impl Fn(Answer) -> Conclude,
     ) -> Result<()>
     where
-        Make: Future<Output = Result<Offer>>,
+        Make: Future<Output = Result<(OwnedServerName, Offer)>>,
         Send: Future<Output = Result<Answer>>,
         Conclude: Future<Output = Result<()>>,
     {
-        let ask = |server: OwnedServerName| {
-            let offer = make(server.clone());
-            async move { (server, offer.await) }
-        };
         let earliest = self.rooms.date_from_outside(&wish.room, &wish.user).await?;
         let mut unasked = servers.iter().cloned().peekable();
         let (mut offers, mut sent) = (FuturesUnordered::new(), FuturesUnordered::new());
@@ -189,7 +186,7 @@ impl Remote {
             let may_send = sent.len() < MAX_SENT_AT_ONCE && !is_overdue;
             if may_send {
                 last_asked = unasked.next();
-                offers.extend(last_asked.clone().map(ask));
+                offers.extend(last_asked.clone().map(&make));
             }
             if (offers.is_empty() || is_overdue) && sent.is_empty() {
                 return Err(most_telling);
@@ -197,8 +194,8 @@ impl Remote {
             let answer = tokio::select! {
                 biased;
                 Some(answer) = sent.next() => answer,
-                Some((server, offer)) = offers.next(), if may_send => {
-                    match offer.and_then(|offer| self.sign(wish, server, offer, earliest)) {
+                Some(offer) = offers.next(), if may_send => {
+                    match offer.and_then(|(server, offer)| self.sign(wish, server, offer, earliest)) {
                         Ok(signed) => {
                             sent.push(send(signed));
                             let answer = time::timeout(SECOND_HEAD_START, sent.next()).await;

@@ -9,6 +9,7 @@ mod handover;
 mod later;
 mod lost_gaps;
 mod own_parents;
+mod referral;
 mod rejected;
 mod resume;
 mod server_list;

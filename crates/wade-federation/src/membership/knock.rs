@@ -53,11 +53,8 @@ impl Remote {
             let answer =
                 transport.send_within(&server, request, Limits::up_to(sizes::EVENT_ANSWER)).await;
             let answer = answer.map_err(Failure::at(&server))?;
-            Ok(Offer {
-                room_version: Some(answer.room_version),
-                event: answer.event,
-                key_hints: None,
-            })
+            let room_version = Some(answer.room_version);
+            Ok((server, Offer { room_version, event: answer.event, key_hints: None }))
         };
         let servers = &self.servers_for(&wish, via).await?;
         let send = |signed: Signed| async move {

@@ -157,7 +157,10 @@ impl Remote {
             let request = prepare_leave_event::v1::Request::new(room.clone(), wish.user.clone());
             let answer = transport.send_within(&server, request, LIMITS).await;
             let answer = answer.map_err(Failure::at(&server)).inspect_err(count)?;
-            Ok(Offer { room_version: answer.room_version, event: answer.event, key_hints: None })
+            Ok((
+                server,
+                Offer { room_version: answer.room_version, event: answer.event, key_hints: None },
+            ))
         };
         let send = |Signed { server, event, .. }: Signed| async move {
             // We record an invite before the room can have it, so here we know of any that is cited.

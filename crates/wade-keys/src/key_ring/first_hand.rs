@@ -101,6 +101,11 @@ impl KeyRing {
         self.0.owners.awaited()
     }
 
+    /// Whether `owner` has been asked for its keys in vain, and has never served them.
+    pub fn has_always_failed(&self, owner: &ServerName) -> bool {
+        !self.has_met(owner) && self.0.owners.has_failed(owner)
+    }
+
     /// Waits for as long as `owner` is being asked.
     pub async fn answer_of(&self, owner: &ServerName) {
         OptionFuture::from(self.0.owners.open_request(owner).map(KeyRequest::ended)).await;

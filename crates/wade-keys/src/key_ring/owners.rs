@@ -154,6 +154,14 @@ impl Owners {
         self.requests.lock().peek(owner).is_some_and(KeyRequest::shows_owner_unreachable)
     }
 
+    /// Whether the last of our requests to `owner` that has ended has failed.
+    pub(super) fn has_failed(&self, owner: &ServerName) -> bool {
+        self.requests.lock().peek(owner).is_some_and(|last| match *last.ended.borrow() {
+            Some((_, reach)) => reach == Reach::Failed,
+            None => last.previous_failure.is_some(),
+        })
+    }
+
     /// Runs `request` in the background, unless another is under way or the owner is to be left in
     /// peace. Returns whichever is under way.
     pub(super) fn ask(

@@ -43,7 +43,7 @@ pub(super) struct Findings {
 }
 
 /// Whether a whole list of the room's state is a short answer.
-pub(super) fn has_small_state(view: &View) -> wade_rooms::Result<bool> {
+pub fn has_small_state(view: &View) -> wade_rooms::Result<bool> {
     Ok(view.status().state.known().tally(view, Prefix::ALL)?.entries <= SMALL_STATE)
 }
 

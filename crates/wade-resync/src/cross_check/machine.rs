@@ -25,7 +25,7 @@ const MAX_SENDERS: usize = 32;
 
 /// A state is confirmed once so many witnesses have given it, its source among them (ruling 24,
 /// checking has an end).
-const TO_CONFIRM: usize = 2;
+pub const TO_CONFIRM: usize = 2;
 
 /// After this many strangers have failed, the rest of them wait for the next round.
 const MAX_FAILURES: usize = 12;

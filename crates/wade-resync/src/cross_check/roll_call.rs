@@ -8,8 +8,8 @@ use wade_tasks::spawn;
 
 use crate::peer_client::PeerClient;
 
-/// Ruling 24, checking has an end.
-const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
+/// An open room awaits no witness that is silent for this long (ruling 24, checking has an end).
+pub const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
 
 /// The witnesses that have been called, and whether each is known to be absent. Clones share that.
 #[derive(Clone, Default)]

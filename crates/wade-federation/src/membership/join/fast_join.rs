@@ -11,11 +11,12 @@ use wade_net::Limits;
 use wade_protocol::{
     Extended, Extension,
     fast_join::{KeyHints, MAX_LISTED, Offer, PREFERENCE},
+    referral,
 };
 use wade_rooms::HistoryEnd;
 use wade_tasks::spawn;
 
-use super::feed::Feed;
+use super::{feed::Feed, referral::Referrals};
 use crate::membership::{
     Remote,
     handshake::{MembershipRequest, Signed},
@@ -53,8 +54,9 @@ impl Remote {
         &self,
         wish: &MembershipRequest,
         server: OwnedServerName,
+        referrals: Referrals,
     ) -> Result<Offer, wade_net::Error> {
-        let mut offer = pin!(self.ask_for_offer(wish, &server));
+        let mut offer = pin!(self.ask_for_offer(wish, &server, referrals));
         let prompt = timeout(PROMPT_ANSWER, &mut offer).await.ok().transpose()?;
         self.peer_clients.keys.meet([&server].into_iter());
         match prompt {
@@ -67,6 +69,7 @@ impl Remote {
         &self,
         wish: &MembershipRequest,
         server: &ServerName,
+        referrals: Referrals,
     ) -> Result<Offer, wade_net::Error> {
         let mut request =
             prepare_join_event::v1::Request::new(wish.room.clone(), wish.user.clone());
@@ -74,6 +77,10 @@ impl Remote {
         let is_fast_join = self.peer_clients.keys.announces(Extension::FastJoin);
         let request =
             Extended { request, parameter: None, preference: is_fast_join.then_some(PREFERENCE) };
+        // It has a line of its own, since an older resident knows the first only as a whole.
+        let preference =
+            (is_fast_join && referrals == Referrals::Welcome).then_some(referral::PREFERENCE);
+        let request = Extended { request, parameter: None, preference };
         let answer = self
             .peer_clients
             .transport

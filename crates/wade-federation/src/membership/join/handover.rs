@@ -12,6 +12,7 @@ use wade_resync::failure::{Failure, Result};
 use wade_rooms::Room;
 use wade_tasks::{Backoff, spawn};
 
+use super::referral::Referrals;
 use crate::membership::{
     Remote,
     handshake::{MembershipRequest, TIME_TO_CATCH_UP},
@@ -41,15 +42,27 @@ impl Refusals {
 }
 
 impl Remote {
-    /// The offer of a `resident` that counts what we hold of the room, if we hold anything.
+    /// The offer of `server`, or of one that it refers us to. It counts what we hold of the room, if we hold anything.
     pub(super) async fn up_to_date_offer(
         &self,
         wish: &MembershipRequest,
-        resident: OwnedServerName,
+        server: OwnedServerName,
+    ) -> Result<(OwnedServerName, Offer)> {
+        let (resident, first) = self.offer_by_way_of(wish, server).await?;
+        let offer = self.bring_up_to_date(wish, &resident, first).await?;
+        Ok((resident, offer))
+    }
+
+    async fn bring_up_to_date(
+        &self,
+        wish: &MembershipRequest,
+        resident: &OwnedServerName,
+        first: Offer,
     ) -> Result<Offer> {
-        let ask =
-            async || self.make_join(wish, resident.clone()).await.map_err(Failure::at(&resident));
-        let first = ask().await?;
+        let ask = async || {
+            let offer = self.make_join(wish, resident.clone(), Referrals::Unwelcome);
+            offer.await.map_err(Failure::at(resident))
+        };
         let Some(room) = self.rooms.get(&wish.room) else { return Ok(first) };
         let missing = missing_from(&first, &room, wish).await?;
         if missing.is_empty() {

@@ -5,6 +5,7 @@ mod cost;
 mod digests;
 mod disputes;
 mod old_states;
+mod referrals;
 mod unlisted_servers;
 
 use std::sync::{Arc, Mutex};
