@@ -57,11 +57,12 @@ pub(super) fn backfill(replica: &Replica, visit: &Visit) -> Result<Reply, Refusa
     Ok(visit.transaction(replica, &events.take(limit.min(MAX_BACKFILL)).collect::<Vec<_>>()))
 }
 
+/// Here and in [`state_ids`] the state comes before its auth chain, as it does from Synapse.
 pub(super) fn state(replica: &Replica, visit: &Visit) -> Result<Reply, Refusal> {
     let state = visit.state_before(replica, visit.find(replica, visit.query.one("event_id")?)?);
     Ok(Reply::from(json!({}))
-        .with_list("auth_chain", visit.pdus(replica, &replica.graph.auth_chain(&state)))
-        .with_list("pdus", visit.pdus(replica, &state)))
+        .with_list("pdus", visit.pdus(replica, &state))
+        .with_list("auth_chain", visit.pdus(replica, &replica.graph.auth_chain(&state))))
 }
 
 pub(super) fn state_ids(replica: &Replica, visit: &Visit) -> Result<Reply, Refusal> {
@@ -73,8 +74,8 @@ pub(super) fn state_ids(replica: &Replica, visit: &Visit) -> Result<Reply, Refus
         vec![list.slice(1..list.len() - 1)]
     };
     Ok(Reply::from(json!({}))
-        .with_list("auth_chain_ids", ids(&replica.graph.auth_chain(&state)))
-        .with_list("pdu_ids", ids(&state)))
+        .with_list("pdu_ids", ids(&state))
+        .with_list("auth_chain_ids", ids(&replica.graph.auth_chain(&state))))
 }
 
 impl Visit {
