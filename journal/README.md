@@ -62,6 +62,7 @@ is the machine's load average.
 
 - [A join runs its three waits side by side](the-joins-round-trips.md)
 - [The state comes in signed chunks](the-resync.md)
+- [A plain peer is asked for the fewest lists](fewer-lists.md)
 - [A plain join is checked without being parsed, and the resident packs ahead](what-the-state-costs.md)
 - [The states of a join's parents come before all that needs them](the-joins-parents-first.md)
 - [A newcomer that is short of CPU must not fall further behind](a-newcomer-short-of-cpu.md)
@@ -84,6 +85,7 @@ is the machine's load average.
 - [Fuzzing](fuzzing.md)
 - [No peer's word for a state is taken alone](cross-checking-state.md)
 - [Checking has an end](checking-has-an-end.md)
+- [A resident that must wait refers a join to its witnesses](referring-joins.md)
 - [Which states may decide who reads](told-states.md)
 - [An old room is taken as Synapse takes it](old-rooms.md)
 - [A witness decides what turns on stripped levels](stripped-levels.md)

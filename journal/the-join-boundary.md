@@ -77,5 +77,5 @@ state. A witness is now asked even then, after eight failures (`f7b8116`).
 
 ## Whether it still stands
 
-Boundary events and peer-supplied states stand. Guessing at heads and the rounds of assuming are gone: forks are merged
+Boundary events and peer-supplied states stand, but a plain peer is now asked for [fewer lists](fewer-lists.md). Guessing at heads and the rounds of assuming are gone: forks are merged
 by [a dummy event](merging-forks.md), and [messages do not wait long](showing-messages-early.md) for a state.

@@ -9,6 +9,7 @@ mod auth_batches;
 mod driver;
 mod forgone;
 mod missing_events;
+mod shortcut;
 mod sources;
 mod state;
 mod state_request;

@@ -2,11 +2,15 @@
 //!
 //! An answer is written to a file as it comes. A first pass notes where each event lies and whose
 //! keys it needs. The second reads the events back, auth events first, and
-//! verifies them on other threads while the room stores the batch before.
+//! verifies them on other threads while the room stores the batch before. A state takes so long to
+//! download that what can be is stored [`ahead`] of both.
 
+mod ahead;
+mod first_list;
 mod index;
 mod progress;
 mod scanner;
+mod usual;
 
 use std::{fs::File, io, os::unix::fs::FileExt, path::Path, sync::Arc, time::Duration};
 

@@ -60,6 +60,7 @@ mod rooms;
 mod scratch;
 mod seal;
 mod send_gate;
+mod skeleton;
 mod spare_tips;
 mod status;
 mod sticky;
@@ -109,6 +110,7 @@ pub use self::{
     room_locks::RoomLocks,
     rooms::Rooms,
     send_gate::SendBlock,
+    skeleton::Skeleton,
     spare_tips::TipCursor,
     status::{
         CatchingUp, CaughtUp, ContentSearch, Forgeries, MissingEvent, NeededAs, Resync, StateEpoch,
@@ -117,7 +119,7 @@ pub use self::{
     tuning::{CROWD, SMALL_STATE},
     unproven::{Unproven, is_own_membership_or_message},
     view::{
-        Absence, Access, CommonDescendant, Cut, Disclosed, Excerpt, GapReach, HeadStatus,
+        Absence, Access, CommonDescendant, Cut, Disclosed, Excerpt, FromCut, GapReach, HeadStatus,
         HistoryPage, HistorySince, Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp,
         Missed, Order, Outgoing, Scroll, Shown, StateAccess, StateIds, SynapseScroll, View,
         WalkBack,

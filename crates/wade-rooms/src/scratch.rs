@@ -19,6 +19,11 @@ impl<'a> Scratch<'a> {
     pub(crate) fn over(cache: &'a ReadCache) -> Self {
         Self { cache, nodes: Vec::new() }
     }
+
+    /// How many nodes have been made in it.
+    pub(crate) fn size(&self) -> usize {
+        self.nodes.len()
+    }
 }
 
 impl Graph for Scratch<'_> {

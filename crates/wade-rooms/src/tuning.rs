@@ -36,6 +36,8 @@ pub(crate) struct Tuning {
     pub(crate) fetched_in_memory: usize,
     /// How many events' shelved children are listed together.
     pub(crate) parents_on_a_page: u32,
+    /// How many unused nodes of states a long computation may leave in memory.
+    pub(crate) scratch_nodes: usize,
 }
 
 impl Tuning {
@@ -54,5 +56,6 @@ impl Tuning {
         reconsidered_rows: 256,
         fetched_in_memory: 2048,
         parents_on_a_page: 1024,
+        scratch_nodes: 16_384,
     };
 }

@@ -24,6 +24,7 @@ use super::{
     PullBacklog, Sources,
     auth_batches::{self, AuthBatches},
     missing_events::{self, Gaps},
+    shortcut::Shortcut,
     state::{self, StateSearches},
     state_request::StateRequest,
     witnesses::Inquiry,
@@ -69,6 +70,7 @@ pub(super) struct Driver {
     repair: Arc<dyn PullBacklog>,
     join_check: JoinCheck,
     precedent: Precedent,
+    shortcut: Shortcut,
 
     batches: AuthBatches,
     gaps: Gaps,
@@ -129,6 +131,7 @@ impl Driver {
             peer_clients,
             repair,
             precedent: Precedent::default(),
+            shortcut: Shortcut::new(),
             batches: AuthBatches::default(),
             gaps: Gaps::new(),
             states: StateSearches::new(move |server| keys.shares(server, Extension::StateDigests)),
@@ -239,6 +242,7 @@ impl Driver {
         }
         if status.resync != self.resync {
             self.resync.clone_from(&status.resync);
+            self.shortcut = Shortcut::new();
             match status.resync {
                 Some(_) => self.peer_clients.reports.begin(self.room.id()),
                 None => self.peer_clients.reports.end(self.room.id()),
@@ -379,6 +383,7 @@ impl Driver {
                         request,
                         reports: self.peer_clients.reports.clone(),
                         precedent: self.precedent.clone(),
+                        shortcut: self.shortcut.clone(),
                         join_check: self.join_check.clone(),
                         is_first: self.states.awaits_first_state(),
                     };

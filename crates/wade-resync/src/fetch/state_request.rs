@@ -5,15 +5,18 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use http::StatusCode;
 use ruma::OwnedEventId;
 use tokio::{sync::mpsc, time};
 use wade_graph::{FullState, Membership};
 use wade_protocol::states;
-use wade_rooms::{Room, StateIds, SuppliedState};
+use wade_rooms::{Lacking, Room, StateIds, SuppliedState};
 
-use super::state::{Lane, Outcome, Request};
+use super::{
+    shortcut::Shortcut,
+    state::{Lane, Outcome, Request},
+};
 use crate::{
     cross_check::at_join::JoinCheck,
     failure::{Failure, Result},
@@ -32,6 +35,7 @@ const PATIENCE_WITH_THE_REST: Duration = Duration::from_secs(2);
 /// The state that a server has told before each of some events.
 type Told = Vec<(OwnedEventId, FullState)>;
 
+#[derive(Clone)]
 pub(super) struct StateRequest {
     pub(super) room: Room,
     pub(super) request: Request,
@@ -40,6 +44,7 @@ pub(super) struct StateRequest {
     pub(super) peer: PeerClient,
     pub(super) reports: ResyncReports,
     pub(super) precedent: Precedent,
+    pub(super) shortcut: Shortcut,
     pub(super) join_check: JoinCheck,
     /// Whether the room has no full state yet. All others are put together from the first.
     pub(super) is_first: bool,
@@ -115,7 +120,10 @@ impl StateRequest {
             }
             accounts = answers;
         }
-        let mut learned = self.peer.learn_state(event, &self.precedent, *timeout).await;
+        if *lane == Lane::Plain && !self.is_first && self.take_shortcut().await? {
+            return Ok(Outcome::Supplied);
+        }
+        let mut learned = self.learn_one().await;
         if has_left && learned.as_ref().is_err_and(|it| it.denial().is_some()) {
             match self.peer.state_by_repeating(event, *timeout).await {
                 Ok(state) => learned = Ok(Ok(state)),
@@ -137,6 +145,46 @@ impl StateRequest {
                 Ok(Outcome::Unusable)
             }
         }
+    }
+
+    async fn learn_one(&self) -> Result<Result<FullState, Lacking>> {
+        let Request { event, lane, timeout, .. } = &self.request;
+        let ids = self.peer.list_state(event, *timeout).await?;
+        let (prepares, entries) = (*lane == Lane::Plain && self.is_first, ids.named().len());
+        let preparing = self.shortcut.prepare(&self.peer, entries).then(|()| future::pending());
+        tokio::select! {
+            biased;
+            state = self.peer.learn_listed_state(event, ids, &self.precedent, *timeout) => state,
+            never = preparing, if prepares => never,
+        }
+    }
+
+    /// Supplies as many states as a few of a plain server's lists give. Says whether the requested one is settled.
+    async fn take_shortcut(&self) -> Result<bool> {
+        let Request { event, timeout, .. } = &self.request;
+        let is_needed = || self.room.watch().borrow().boundary_events.contains_key(event);
+        if !is_needed() || self.room.status().resync.is_none() {
+            return Ok(false);
+        }
+        let mut turn = self.shortcut.turn().await;
+        if is_needed() {
+            let all = self.room.status().boundary_events;
+            let mut asking = self.clone();
+            asking.peer = turn.teller().unwrap_or(asking.peer);
+            asking.request.server.clone_from(&asking.peer.server);
+            let events = Vec::from_iter(
+                all.keys()
+                    .filter(|it| asking.may_be_heard_on(it))
+                    .take(states::MAX_EVENTS)
+                    .cloned(),
+            );
+            match turn.states_before(events, &asking.peer, &self.precedent, *timeout).await {
+                Ok(states) => _ = asking.supply(states, &Accounts::new()).await?,
+                Err(ours @ Failure::Room(_)) => return Err(ours),
+                Err(failure) => tracing::info!(%event, "each state must be asked for: {failure}"),
+            }
+        }
+        Ok(!is_needed())
     }
 
     /// Takes a Wade server's word on all the events that need a state. A join in a busy room has about a
@@ -210,16 +258,18 @@ impl StateRequest {
         Ok(())
     }
 
-    /// The requested event, and the others on which this server's word may be taken: an event's
-    /// origin could make up a state to suit it, unless our user chose that server.
+    /// The requested event, and the others on which this server's word may be taken.
     fn events_to_ask_about(&self) -> Vec<OwnedEventId> {
-        let (Request { event, server, .. }, status) = (&self.request, self.room.status());
-        let others = self.companions.iter().filter(|&other| {
-            let origin = status.boundary_events.get(other);
-            origin.is_some_and(|origin| origin != server || status.via.contains(server))
-        });
-        let all = [event].into_iter().chain(others);
-        all.take(states::MAX_EVENTS).cloned().collect()
+        let others = self.companions.iter().filter(|other| self.may_be_heard_on(other));
+        [&self.request.event].into_iter().chain(others).take(states::MAX_EVENTS).cloned().collect()
+    }
+
+    /// An event's origin could make up a state to suit it, unless our user chose that server.
+    fn may_be_heard_on(&self, event: &OwnedEventId) -> bool {
+        let (server, status) = (&self.request.server, self.room.watch());
+        let status = status.borrow();
+        let origin = status.boundary_events.get(event);
+        origin.is_some_and(|origin| origin != server || status.via.contains(server))
     }
 
     /// Gives the events for which the room needs another server's word.

@@ -51,11 +51,11 @@ type Fingerprint = u32;
 pub(super) struct Place {
     /// The events of cited users come first. The rest cite none but those and their sender's own,
     /// so they can go server by server, which lets each key be prepared once for all its events.
-    server: Option<Fingerprint>,
+    /// Within a server they go user by user, so that each follows the one that it cites.
+    server_and_sender: Option<(Fingerprint, Fingerprint)>,
     depth: u64,
     fingerprint: u64,
     pub(super) listing: Listing,
-    sender: Fingerprint,
     pub(super) offset: u64,
     pub(super) length: u32,
 }
@@ -102,13 +102,36 @@ impl Index {
         let (mut index, mut json) = (Self::default(), Scanner::new(answer));
         json.object(|json, name| index.add_member(json, name))?;
         json.end()?;
+        Ok(index.sorted())
+    }
+
+    /// Of the whole events in a `stretch` of an answer, which may break off anywhere. Its `offset` is 0, or
+    /// that of an event. Which list they are in is not known.
+    pub(super) fn of_stretch(stretch: impl Read, offset: u64) -> Self {
+        let opening = if offset == 0 { "" } else { r#"{"auth_chain":["# };
+        let (mut index, mut json) =
+            (Self::default(), Scanner::new(opening.as_bytes().chain(stretch)));
+        json.object(|json, name| index.add_member(json, name)).ok();
         for place in &mut index.places {
-            place.server.take_if(|_| index.cited.contains(&place.sender));
+            place.offset = place.offset + offset - opening.len() as u64;
         }
-        index.places.sort_unstable();
-        index.places.dedup_by_key(|place| (place.depth, place.fingerprint));
-        index.places.shrink_to_fit();
-        Ok(index)
+        index.sorted()
+    }
+
+    fn sorted(mut self) -> Self {
+        for place in &mut self.places {
+            place.server_and_sender.take_if(|(_, sender)| self.cited.contains(sender));
+        }
+        self.places.sort_unstable();
+        self.places.dedup_by_key(|place| (place.depth, place.fingerprint));
+        self.places.shrink_to_fit();
+        self
+    }
+
+    /// Forgets the events at `offsets`.
+    pub(super) fn leave_out(&mut self, mut offsets: Vec<u64>) {
+        offsets.sort_unstable();
+        self.places.retain(|place| offsets.binary_search(&place.offset).is_err());
     }
 
     pub fn count(&self) -> usize {
@@ -153,15 +176,14 @@ impl Index {
         // Whether it is malformed is for the second pass to say, by the one rule for that.
         let outline = serde_json::from_str::<Outline>(event).ok();
         let sender = outline.as_ref().map(|outline| &outline.sender);
+        let server = sender.and_then(Text::server);
+        let server = server.map_or(Fingerprint::MAX, |server| self.fingerprint(server.as_str()));
+        let sender = self.fingerprint(sender.map_or("", |sender| &sender.0));
         self.places.push(Place {
-            server: Some(match sender.and_then(Text::server) {
-                Some(server) => self.fingerprint(server.as_str()),
-                None => Fingerprint::MAX,
-            }),
+            server_and_sender: Some((server, sender)),
             depth: outline.as_ref().map_or(u64::MAX, |outline| outline.depth),
             fingerprint: self.fingerprints.hash_one(event),
             listing,
-            sender: self.fingerprint(sender.map_or("", |sender| &sender.0)),
             offset,
             length: event.len() as u32,
         });

@@ -43,6 +43,11 @@ impl RawPage {
         self.events.iter().map(|(event, _)| Link::of(event.claimed()))
     }
 
+    /// Its events, of which only what their IDs cover can be relied on.
+    pub(crate) fn claimed(&self) -> impl Iterator<Item = &Pdu> {
+        self.events.iter().map(|(event, _)| event.claimed())
+    }
+
     /// What a server would have given for all of `from`, out of its answers for `parts` of that.
     pub fn merge(parts: Vec<Self>, from: &[OwnedEventId]) -> Self {
         let length = parts.iter().map(|part| part.events.len()).max().unwrap_or(0);

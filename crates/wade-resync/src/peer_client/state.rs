@@ -13,10 +13,7 @@ use wade_rooms::{
 };
 
 use super::PeerClient;
-use crate::{
-    failure::{Failure, Result},
-    large_answer::Spooled,
-};
+use crate::failure::{Failure, Result};
 
 /// When one in this many of a state's events is lacking, they are all asked for at once.
 const WORTH_THE_WHOLE: usize = 10;
@@ -74,8 +71,17 @@ impl PeerClient {
         precedent: &Precedent,
         timeout: Duration,
     ) -> Result<Result<FullState, Lacking>> {
-        let ids = self.for_state_before(event).await?.state_ids(event, timeout).await?;
+        let ids = self.list_state(event, timeout).await?;
         self.learn_listed_state(event, ids, precedent, timeout).await
+    }
+
+    /// The first half of [`Self::learn_state`].
+    pub(crate) async fn list_state(
+        &self,
+        event: &EventId,
+        timeout: Duration,
+    ) -> Result<Arc<StateIds>> {
+        self.for_state_before(event).await?.state_ids(event, timeout).await
     }
 
     /// [`Self::learn_state`], once the server has listed the state as `ids`.
@@ -344,12 +350,15 @@ impl PeerClient {
         let (room, source, bulk) = (self.room.id(), &self.server, &self.clients.bulk);
         tracing::info!(%room, %source, "downloading the state");
         let request = get_room_state::v1::Request::new(event.to_owned(), room.to_owned());
-        let answer = bulk.spool(source, request, timeout, Spooled::read).await?;
+        let mut answer =
+            bulk.spool_and_store(source, request, timeout, &self.room, &self.way_in()).await?;
 
-        tracing::info!(%room, %source, total = answer.index.count(), "finding the state's keys");
+        let (total, way) = (answer.index.count(), self.way_in());
+        tracing::info!(%room, %source, total, "finding the state's keys");
+        bulk.load_usual(&self.room, &mut answer, &way).await?;
         let store = |events| self.store(events);
-        bulk.load_by(store, &self.room, &answer, &self.way_in(), Awaited::ByAResync).await?;
-        tracing::info!(%room, %source, total = answer.index.count(), "stored the state");
+        bulk.load_by(store, &self.room, &answer, &way, Awaited::ByAResync).await?;
+        tracing::info!(%room, %source, total, unusual = answer.index.count(), "stored the state");
         Ok(())
     }
 }

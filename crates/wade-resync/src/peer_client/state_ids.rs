@@ -87,6 +87,17 @@ impl PeerClient {
         self.ids_in(answer.await?, base).map(Arc::new)
     }
 
+    /// A plain server's list of the state before `event`, which need not be held. The caller knows that it may be asked.
+    pub(crate) async fn whole_list(
+        &self,
+        event: &EventId,
+        timeout: Duration,
+    ) -> Result<Arc<StateIds>> {
+        let (room, source) = (self.room.id(), &self.server);
+        tracing::info!(%room, %source, %event, "asking for the state's event IDs");
+        self.ids_in(self.ask_for_ids(event, None, timeout).await?, None).map(Arc::new)
+    }
+
     /// Whether the server begins to list the state before `event` in time. The list itself is not read.
     pub(crate) async fn begins_to_list(&self, event: &EventId, timeout: Duration) -> bool {
         let request = get_room_state_ids::v1::Request::new(event.into(), self.room.id().into());
@@ -137,7 +148,12 @@ impl PeerClient {
         let read = Answer::read;
         self.clients
             .bulk
-            .spool(&self.server, Extended { request, parameter, preference: None }, timeout, read)
+            .spool_ids(
+                &self.server,
+                Extended { request, parameter, preference: None },
+                timeout,
+                read,
+            )
             .await
     }
 

@@ -17,6 +17,7 @@ mod cited_backdating;
 mod contested_joins;
 mod copy;
 mod crowds;
+mod cuts;
 mod dating;
 mod disclosure;
 mod display;

@@ -44,6 +44,7 @@ pub(super) const SMALL_STEPS: Tuning = Tuning {
     reconsidered_rows: 7,
     fetched_in_memory: 7,
     parents_on_a_page: 2,
+    scratch_nodes: 4,
 };
 
 /// A time by which every debt for a resolution has been paid off.

@@ -51,6 +51,7 @@ pub use self::{
     redaction::Shown,
     told_states::{
         disputed_past::WalkBack,
+        from_a_cut::FromCut,
         peer_state::{Lacking, StateIds},
         standing::MAX_MODERATORS,
         supplied::CommonDescendant,

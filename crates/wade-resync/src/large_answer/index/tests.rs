@@ -72,3 +72,19 @@ fn an_answer_takes_bounded_memory_however_small_its_parts() {
     let index = Index::of(answer.as_bytes()).unwrap();
     assert!(index.servers.len() <= MAX_KEYS && index.keys().len() <= MAX_KEYS);
 }
+
+#[test]
+fn the_stretches_of_a_growing_answer_have_each_event_wherever_they_break_off() {
+    let events = [1, 2, 3, 4].map(|depth| member(depth, "a", "join"));
+    let [a, b, c, d] = &events;
+    let answer = format!(r#"{{"pdus": [{a}, {b}], "origin": "a", "auth_chain": [{c},{d}]}}"#);
+    let text = |place: &Place| &answer[place.offset as usize..][..place.length as usize];
+    for end in 0..answer.len() {
+        let first = Index::of_stretch(&answer.as_bytes()[..end], 0).places;
+        let start = first.iter().map(|place| place.offset).max().unwrap_or(0);
+        let second = Index::of_stretch(&answer.as_bytes()[start as usize..], start).places;
+
+        let found = BTreeSet::from_iter(first.iter().chain(&second).map(text));
+        assert_eq!(found, BTreeSet::from_iter(events.iter().map(String::as_str)));
+    }
+}

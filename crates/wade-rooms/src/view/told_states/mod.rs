@@ -4,6 +4,7 @@ mod across_a_gap;
 mod denials;
 pub(super) mod disputed_past;
 mod doubtful_words;
+pub(super) mod from_a_cut;
 mod future_entries;
 mod later_states;
 mod missing_entries;

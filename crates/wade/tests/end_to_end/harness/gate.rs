@@ -5,9 +5,14 @@ use std::{
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use http::{Request, Response, header};
-use http_body_util::{BodyExt, Either, Full};
-use hyper::{body::Incoming, client, server, service::service_fn};
+use http_body_util::{BodyExt, Either, Full, StreamBody};
+use hyper::{
+    body::{Frame, Incoming},
+    client, server,
+    service::service_fn,
+};
 use hyper_util::rt::TokioIo;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
@@ -46,9 +51,12 @@ struct Proxy {
     own_answer: watch::Sender<Option<OwnAnswer>>,
     to_lose: watch::Sender<Option<String>>,
     to_delay: watch::Sender<Option<String>>,
+    to_stall: watch::Sender<Option<String>>,
 }
 
 type OwnAnswer = Box<dyn Fn(&str) -> Option<(u16, &'static str)> + Send + Sync>;
+type Whole = Either<Incoming, Full<Bytes>>;
+type InParts = StreamBody<BoxStream<'static, Result<Frame<Bytes>>>>;
 type Lie = Arc<dyn Fn(&mut Vec<u8>) + Send + Sync>;
 
 impl Gate {
@@ -96,6 +104,11 @@ impl Gate {
         self.proxy.to_delay.send_replace(Some(pattern.to_owned()));
     }
 
+    /// From now on, the last byte of the answer to a request that contains `pattern` waits.
+    pub(crate) fn hold_ends_of_answers(&self, pattern: &str) {
+        self.proxy.to_stall.send_replace(Some(pattern.to_owned()));
+    }
+
     /// From now on it answers every request itself, as a proxy does that has lost its route.
     pub(crate) fn answer_in_its_place(&self, status: u16, body: &'static str) {
         self.answer_some(move |_| Some((status, body)));
@@ -115,6 +128,7 @@ impl Gate {
         self.proxy.own_answer.send_replace(None);
         self.proxy.to_lose.send_replace(None);
         self.proxy.to_delay.send_replace(None);
+        self.proxy.to_stall.send_replace(None);
         self.proxy.held.send_modify(Vec::clear);
     }
 
@@ -197,6 +211,7 @@ impl Proxy {
             inventions: watch::Sender::default(),
             to_lose: watch::Sender::default(),
             to_delay: watch::Sender::default(),
+            to_stall: watch::Sender::default(),
             forbidden: watch::Sender::default(),
             own_answer: watch::Sender::default(),
         }
@@ -213,14 +228,25 @@ impl Proxy {
     async fn serve(self: Arc<Self>, stream: TcpStream) -> Result<()> {
         stream.set_nodelay(true)?;
         let stream = TokioIo::new(self.acceptor.accept(stream).await?);
-        let service = service_fn(|request| self.forward(request));
+        let service = service_fn(|request| self.answer(request));
         Ok(server::conn::http1::Builder::new().serve_connection(stream, service).await?)
     }
 
-    async fn forward(
-        &self,
-        mut request: Request<Incoming>,
-    ) -> Result<Response<Either<Incoming, Full<Bytes>>>> {
+    async fn answer(&self, request: Request<Incoming>) -> Result<Response<Either<Whole, InParts>>> {
+        let line = request.uri().to_string();
+        let answer = self.forward(request).await?;
+        if self.to_stall.borrow().as_ref().is_none_or(|pattern| !line.contains(pattern)) {
+            return Ok(answer.map(Either::Left));
+        }
+        let (head, body) = answer.into_parts();
+        let mut body = body.collect().await.map_err(anyhow::Error::msg)?.to_bytes();
+        let (end, mut to_stall) = (body.split_off(body.len() - 1), self.to_stall.subscribe());
+        let end = async move { Ok(to_stall.wait_for(Option::is_none).await.map(|_| end)?) };
+        let parts = stream::iter([Ok(body)]).chain(stream::once(end)).map_ok(Frame::data);
+        Ok(Response::from_parts(head, Either::Right(StreamBody::new(parts.boxed()))))
+    }
+
+    async fn forward(&self, mut request: Request<Incoming>) -> Result<Response<Whole>> {
         let signature = request.headers().get(header::AUTHORIZATION);
         let signature = signature.map_or(Ok(""), |header| header.to_str())?;
         ensure!(!self.shut_out.borrow().iter().any(|origin| signature.contains(origin)));

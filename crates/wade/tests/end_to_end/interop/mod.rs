@@ -11,6 +11,7 @@ mod ephemeral;
 mod further_joins;
 mod heisenbridge;
 mod hydrogen;
+mod large_states;
 mod leaving_synapse;
 mod media;
 mod odd_events;

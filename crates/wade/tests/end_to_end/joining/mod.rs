@@ -19,6 +19,7 @@ mod missed_redactions;
 mod old_rooms;
 mod overtaken;
 mod overtaken_changes;
+pub(crate) mod plain_residents;
 mod redacted_copies;
 mod resync;
 mod returning;
