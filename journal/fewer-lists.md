@@ -42,7 +42,17 @@ That halves a list, and makes the streaming harder, since an event's predecessor
 
 ## What each change gained
 
-FIGURES
+`among-strangers`, seed 1, one run each, without LTO. The machine's load was 60 to 160 on 32 cores, so trust the bytes and the parts more than the sums.
+
+| | full state, s | its CPU, s | received, MB | from the download's end until all is stored, s | from then until full, s |
+|---|---|---|---|---|---|
+| before (`ad743d86`) | 195 | 137 | 1,795 | 35 | 128 |
+| the cut, and parsed events stored during the download | 57 | 80 | 387 | 17 | 7 |
+| and packed off the writer, and hanging up, with the stand-ins in Synapse's order | 54 | 82 | 372 | 15 | 6 |
+
+The fourth column is the streaming's gain, and the last the cut's. In both later runs about 230,000 of 400,000 events were stored during the download, which takes 27 s.
+The last row has three changes that were not timed singly, at a higher load, and with [cheaper storing](what-the-state-costs.md) too. So it does not show what packing gains.
+
 
 ## What failed
 
@@ -54,5 +64,7 @@ FIGURES
 
 - **The time to converse is not met.** It is the processor: 2,400 handshakes each way, beside 300 events a second. The profile is flat, and its largest part, checking the P-384 chains, is 7%.
   Cold pushes are also paced at 750 µs on two cores, so the last peer cannot hear before about 3.4 s.
+- **The goal of 35 s is not met.** Both cores are busy from the first byte to the last, so it takes less work for each event and not more overlap. Each is still parsed from JSON three times: twice for an index, and once whole.
+  The walk and the storing begin about 4 s after the join, and may delay a first screen that is later than that. It took 6 to 10 s with them and without.
 - **A long peak.** The walk ends after 300 pages, which are 100 s of the peak, or 10 s after the first state. A join that comes later needs the cut of about 50 lists.
 - A witness that is asked to confirm the states in a raid is still asked for each.
