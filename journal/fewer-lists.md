@@ -66,5 +66,6 @@ The last row has three changes that were not timed singly, at a higher load, and
   Cold pushes are also paced at 750 µs on two cores, so the last peer cannot hear before about 3.4 s.
 - **The goal of 35 s is not met.** Both cores are busy from the first byte to the last, so it takes less work for each event and not more overlap. Each is still parsed from JSON three times: twice for an index, and once whole.
   The walk and the storing begin about 4 s after the join, and may delay a first screen that is later than that. It took 6 to 10 s with them and without.
-- **A long peak.** The walk ends after 300 pages, which are 100 s of the peak, or 10 s after the first state. A join that comes later needs the cut of about 50 lists.
+- **A long peak.** The walk ends after 300 pages, which are 100 s of the peak, or 10 s after the first state. A join that comes later needs a wide cut.
+  One after 150 s of the peak (seed 2) took 44 lists for 76 states, and had full state after 103 s. The scenario joins after 15 s, so its figure is the better case.
 - A witness that is asked to confirm the states in a raid is still asked for each.

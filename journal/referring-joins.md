@@ -34,6 +34,7 @@ A resident that refers to an accomplice could as well have lied itself, and both
 | through an old resident, in the same run | 0.7 to 0.8 | 1.5 to 2.2 |
 
 So a referral costs a third of a second. The joins through residents that had restarted or been restored took under a second in both runs, so these runs say nothing of referrals by those.
+With `graveyard = true` and seed 2, referred joins returned after 1.2 s and conversed after 2.2 to 2.8 s. There the last joiner, whose residents had both just been restored, was referred to a founder.
 
 A small room is not referred until it has had its 2 s. Its lists are short and its history can stand in for a witness, so it usually answers by itself, and the user gets the resident that they chose.
 A large one is referred at once, and the joiner asks it again beside the witnesses. Whichever is ready first is taken.
