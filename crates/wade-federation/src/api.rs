@@ -33,6 +33,7 @@ pub(crate) mod peer;
 mod present;
 mod query;
 mod read_limiter;
+mod referral;
 mod send;
 mod servers;
 mod state;

@@ -17,6 +17,7 @@ pub mod manifest;
 pub mod member;
 pub mod missed;
 pub mod present;
+pub mod referral;
 pub mod servers;
 pub mod states;
 

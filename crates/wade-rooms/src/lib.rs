@@ -60,6 +60,7 @@ mod rooms;
 mod scratch;
 mod seal;
 mod send_gate;
+mod skeleton;
 mod spare_tips;
 mod status;
 mod sticky;
@@ -110,6 +111,7 @@ pub use self::{
     room_locks::RoomLocks,
     rooms::Rooms,
     send_gate::SendBlock,
+    skeleton::Skeleton,
     spare_tips::TipCursor,
     status::{
         CatchingUp, CaughtUp, ContentSearch, Forgeries, MissingEvent, NeededAs, Resync, StateEpoch,
@@ -118,7 +120,7 @@ pub use self::{
     tuning::{CROWD, SMALL_STATE},
     unproven::{Unproven, is_own_membership_or_message},
     view::{
-        Absence, Access, CommonDescendant, Cut, Disclosed, Excerpt, GapReach, HeadStatus,
+        Absence, Access, CommonDescendant, Cut, Disclosed, Excerpt, FromCut, GapReach, HeadStatus,
         HistoryPage, HistorySince, Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp,
         Missed, Order, Outgoing, Present, Scroll, Shown, StateAccess, StateIds, SynapseScroll,
         View, WalkBack,
