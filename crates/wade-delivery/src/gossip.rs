@@ -16,6 +16,7 @@ pub mod fuzzing;
 mod intake;
 mod link;
 mod neighbours;
+mod read_ahead;
 mod seen;
 mod strangers;
 mod tail;

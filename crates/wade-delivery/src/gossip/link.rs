@@ -2,8 +2,9 @@
 //!
 //! Whatever has to wait, waits here, so that a neighbour can hold up nothing but its own stream.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{mem, pin::pin, sync::Arc, time::Duration};
 
+use futures_util::stream;
 use parking_lot::Mutex;
 use ruma::{OwnedServerName, ServerName};
 use tokio::{sync::mpsc, time::Instant};
@@ -18,6 +19,7 @@ use super::{
     Parts,
     driver::{HEARTBEAT_EVERY, Input},
     intake::Intake,
+    read_ahead::ReadAhead,
     seen::Print,
     strangers::Strangers,
     wire::{Message, Reader},
@@ -45,8 +47,12 @@ impl Link {
     pub(super) async fn follow(&self, role: Role) -> Result<()> {
         let (neighbour, transport) = (&self.neighbour, &self.parts.peer_clients.transport);
         let request = Request::new(self.room.id().to_owned(), role);
-        let stream = transport.listen(neighbour, request, BEGINNING, SILENCE).await;
-        let mut stream = stream.map_err(Failure::at(neighbour))?;
+        let answer = transport.listen(neighbour, request, BEGINNING, SILENCE).await;
+        let answer = answer.map_err(Failure::at(neighbour))?;
+        let chunks = pin!(stream::unfold(answer, async |mut answer| {
+            Some((answer.chunk().await.transpose()?, answer))
+        }));
+        let mut stream = ReadAhead::new(chunks);
 
         let (mut reader, mut has_begun, mut paid_until) =
             (Reader::default(), false, Instant::now());
@@ -61,7 +67,7 @@ impl Link {
                     Message::Pdu(json) => pdus.push(json),
                     Message::Skipped(from) => skipped = Some(from),
                     Message::Heads(heads) => {
-                        self.take(mem::take(&mut pdus)).await?;
+                        stream.during(self.take(mem::take(&mut pdus))).await?;
                         let (repair, from) = (&self.parts.repair, skipped.take());
                         repair.catch_up_with(&self.room, neighbour, heads, from).await?;
                     }
@@ -76,7 +82,7 @@ impl Link {
                     }
                 }
             }
-            self.take(pdus).await?;
+            stream.during(self.take(pdus)).await?;
         }
         Ok(())
     }
