@@ -95,6 +95,7 @@ is the machine's load average.
 - [Why flooding, and not a tree](gossip.md)
 - [What a delivery costs, and why it had grown](what-a-delivery-costs.md)
 - [Wade servers share the work of reaching plain peers](delivery-to-plain-peers.md)
+- [Sending no faster than the link carries](pacing-by-the-link.md)
 - [What was withheld from a peer is still owed to it](what-was-withheld-is-still-owed.md)
 - [Servers compare heads, and repair](repair.md)
 - [A server that is behind must get cheaper for each event](falling-behind.md)

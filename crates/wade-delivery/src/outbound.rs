@@ -50,7 +50,7 @@ use self::{
     backlogs::Backlogs,
     delegates::Delegates,
     link::Outcome,
-    links::Intervals,
+    links::{Intervals, Push},
     machine::{Effect, Input, Machine},
     outbox::{DelegatedRange, News},
     sender::Sender,
@@ -237,14 +237,16 @@ impl Driver {
             }
             let now = Instant::now();
             while let Some(effect) = self.machine.poll(now) {
-                self.carry_out(effect);
+                self.carry_out(now, effect);
             }
         }
     }
 
-    fn carry_out(&mut self, effect: Effect) {
+    fn carry_out(&mut self, now: Instant, effect: Effect) {
         match effect {
-            Effect::Send(peer, contents, caution) => {
+            Effect::Send(Push { peer, contents, caution, bytes }) => {
+                let wait = self.transport.uplink().book_push(bytes);
+                self.machine.handle(now, Input::UplinkFull(wait));
                 let (sender, refusers) = (self.sender.clone(), self.refusers.clone());
                 self.report(async move {
                     let outcome = sender.send(&peer, contents, caution).await;

@@ -34,7 +34,7 @@ use url::{Position, Url};
 use wade_tasks::{Side, shake_hands, spawn_worker};
 
 use crate::{
-    Error, Network, Settings, SetupError, Stream,
+    Error, HANDSHAKE_BYTES, Network, Settings, SetupError, Stream, Uplink,
     address::AddressPolicy,
     dns::{Dns, Search, ip_literal},
     tls,
@@ -80,6 +80,7 @@ impl Route {
 pub(crate) struct Connector {
     pub(crate) dns: Dns,
     pub(crate) policy: AddressPolicy,
+    pub(crate) uplink: Uplink,
     tls: TlsConnector,
     sockets: Arc<Semaphore>,
 }
@@ -89,6 +90,7 @@ impl Connector {
         Ok(Self {
             dns: Dns::new(settings.name_servers.clone(), search),
             policy: AddressPolicy::allowing(settings.allow_ips.clone()),
+            uplink: Uplink::new(),
             tls: tls::connector(&settings.extra_ca)?,
             sockets: Arc::new(Semaphore::new(MAX_CONNECTIONS)),
         })
@@ -103,6 +105,7 @@ impl Connector {
 
         let secure = |tcp: TcpStream| {
             let (tls, name) = (self.tls.clone(), name.clone());
+            self.uplink.note(HANDSHAKE_BYTES);
             shake_hands(Side::Client, async move {
                 tcp.set_nodelay(true)?;
                 tls.connect(name, tcp).await

@@ -55,7 +55,7 @@ pub use self::{
     transport::{
         Begun, Download, FederationRequest, Limits, Listening, Location, SpoolLimits, Transport,
     },
-    uplink::Uplink,
+    uplink::{HANDSHAKE_BYTES, HEAD_BYTES, Uplink},
     web::WebClient,
     x_matrix::XMatrix,
 };

@@ -12,6 +12,7 @@ use http::{HeaderMap, Response, StatusCode, header::CONTENT_TYPE};
 use hyper::body::{Body, Incoming};
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
+use rand::seq::IteratorRandom;
 use ruma::{OwnedServerName, ServerName};
 use serde::de::IgnoredAny;
 use tokio::time::Instant;
@@ -78,6 +79,21 @@ impl LastAnswers {
 
     pub(crate) fn is_within(&self, server: &ServerName, time: Duration) -> bool {
         self.0.lock().get(server).is_some_and(|at| at.elapsed() < time)
+    }
+
+    /// Up to `count` servers that have answered in the last minute, drawn at random.
+    pub(crate) fn some_others(
+        &self,
+        count: usize,
+        excluded: &[OwnedServerName],
+    ) -> Vec<OwnedServerName> {
+        if count == 0 {
+            return Vec::new();
+        }
+        let (answers, now) = (self.0.lock(), Instant::now());
+        let lately = answers.iter().filter(|(_, at)| now < **at + Duration::from_mins(1));
+        let others = lately.map(|(server, _)| server).filter(|it| !excluded.contains(it));
+        others.sample(&mut rand::rng(), count).into_iter().cloned().collect()
     }
 
     /// What `refusal` amounts to. Homeservers deny `/event` without an `errcode`: Synapse with an

@@ -1,13 +1,14 @@
 //! Sending one of ruma's federation requests to a server.
 
 mod download;
+mod probes;
 
 use std::{
     fs::File,
     io::{Seek, Write},
     mem,
     net::SocketAddr,
-    sync::{Arc, OnceLock},
+    sync::{Arc, Once, OnceLock},
     time::Duration,
 };
 
@@ -50,9 +51,6 @@ const WORTH_CHARGING: usize = 16 * 1024;
 
 /// For how long after its last answer a server is taken to be alive.
 const ALIVE_FOR: Duration = Duration::from_mins(10);
-
-/// About what we send to open a connection.
-const HANDSHAKE_BYTES: usize = 2000;
 
 /// Parsing more than this would hold up the other tasks on an async thread.
 const MAX_INLINE_PARSE_BYTES: usize = 256 * 1024;
@@ -133,6 +131,7 @@ struct Shared {
     network: Option<Arc<dyn Network>>,
     pool: Pool,
     uplink: Uplink,
+    prober: Once,
     arriving: Leases<OwnedServerName>,
     last_answers: LastAnswers,
     on_answer: OnceLock<Listener>,
@@ -231,11 +230,12 @@ impl Transport {
             Arc::new(Shared {
                 servers: settings.servers,
                 identity,
+                uplink: connector.uplink.clone(),
+                prober: Once::new(),
                 connector,
                 discovery,
                 network,
                 pool,
-                uplink: Uplink::new(),
                 arriving,
                 last_answers: LastAnswers::new(),
                 on_answer: OnceLock::new(),
@@ -471,11 +471,13 @@ impl Transport {
             return Err(Error::unreachable(DENIED));
         }
         let (turn, target) = (self.0.pool.turn(server, length).await?, request.uri().clone());
-        self.0.uplink.note_message(request.body().len());
+        self.0.prober.call_once(|| probes::start(&self.0));
+        let note = || self.0.uplink.note_message(request.body().len());
         // A server may close an idle connection just as we use it. Every request of this API can
         // be repeated safely, so that deserves a new connection rather than an error.
         let (response, connection) = if let Some(parked) = self.idle_connection(&turn)
             && let Some(mut connection) = Box::pin(parked.resume()).await
+            && let () = note()
             && let Ok(response) = connection.send(request.clone()).await
         {
             (response, connection)
@@ -483,6 +485,7 @@ impl Transport {
             tracing::trace!(%server, path = request.uri().path(), "connecting");
             // Boxed so that the common request, on a kept connection, stays small.
             let mut connection = Box::pin(self.connect(server)).await?;
+            note();
             (connection.send(request).await?, connection)
         };
 
@@ -528,7 +531,6 @@ impl Transport {
 
     async fn connect(&self, server: &ServerName) -> Result<Connection, Error> {
         let Shared { connector, discovery, network, .. } = &*self.0;
-        self.0.uplink.note(HANDSHAKE_BYTES);
         match network {
             Some(network) => connector.connect_over(&**network, server).await,
             None => discovery.connect(server).await,

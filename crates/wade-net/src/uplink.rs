@@ -1,23 +1,76 @@
-//! Whole states get the part of the uplink that everything else leaves, so that joins and live events
-//! never queue behind them (journal/the-storm.md).
+//! Sending no faster than the uplink carries, so that what we send next does not wait in its queue
+//! (ruling 35, journal/pacing-by-the-link.md).
+//!
+//! Answers and single requests go at once, and are only counted. Pushes get what those leave. Whole
+//! states get what all of them leave (journal/the-storm.md). Each of the two keeps a share.
 
-use std::{sync::Arc, time::Duration};
+mod gauge;
 
-use parking_lot::Mutex;
-use tokio::time::Instant;
+use std::{mem, sync::Arc, time::Duration};
 
-/// Two thirds of a small server's link, and more than a small server can check and store.
+use parking_lot::{Mutex, MutexGuard};
+use tokio::{
+    sync::{Mutex as AsyncMutex, Notify},
+    time::{self, Instant},
+};
+
+use self::gauge::{Gauge, Round, SLOWEST};
+
+/// For whole states: two thirds of a small server's link, and more than a small server can check and store.
 const BYTES_PER_SECOND: u32 = 8_000_000;
 
-/// Other traffic puts each piece of a whole state off by no more than this, so those never come to a halt.
+/// The most of a slower link that whole states get, and what they keep while pushes wait.
+const MOST_FOR_STATES: f64 = 0.8;
+const LEAST_FOR_STATES: f64 = 0.2;
+const LEAST_FOR_PUSHES: f64 = 0.25;
+
+/// Other traffic puts what is paced off by no more than this, so that never comes to a halt.
 const LONGEST_WAY_MADE: Duration = Duration::from_millis(300);
 
+/// A queue that is longer than this is left to drain by itself.
+const LONGEST_DRAIN: Duration = Duration::from_secs(10);
+
+/// TCP holds the rest of a longer body back, so a probe that follows does not show it to be carried.
+const LONGEST_IN_ONE_GO: usize = 128 << 10;
+
+/// So much may be queued when a push starts, which covers the timer's coarseness.
+const BURST: Duration = Duration::from_millis(20);
+
+/// The link is probed while so many more bytes have been booked than the slowest link would carry.
+const WORTH_PROBING: usize = 32_000;
+/// A pace that no probe has confirmed for so long is forgotten.
+const PACE_LASTS: Duration = Duration::from_mins(10);
+
 /// About what HTTP, TLS and TCP add to a body.
-const HEAD_BYTES: usize = 500;
+pub const HEAD_BYTES: usize = 500;
+/// About what either side sends to open a connection.
+pub const HANDSHAKE_BYTES: usize = 2000;
 
 /// The account of what this server sends to others. Clones share it.
 #[derive(Clone)]
-pub struct Uplink(Arc<Mutex<Account>>);
+pub struct Uplink(Arc<Shared>);
+
+struct Shared {
+    books: Mutex<Books>,
+    was_booked: Notify,
+    /// Held by the caller whose handshake is next.
+    callers: AsyncMutex<()>,
+}
+
+struct Books {
+    gauge: Gauge,
+    sent: u64,
+    states: Account,
+    pushes: Account,
+    /// When the pushes so far would have gone, had they only their least share.
+    share_of_pushes: Instant,
+    /// Until when a push, and anything at all, has last had to wait for the link.
+    push_held_until: Instant,
+    held_until: Instant,
+    /// When the slowest link would have carried what was booked.
+    busy_until: Instant,
+    last_round: Instant,
+}
 
 struct Account {
     /// When the bytes so far will have gone.
@@ -28,20 +81,64 @@ struct Account {
 
 impl Uplink {
     pub(crate) fn new() -> Self {
-        Self(Arc::new(Account { free: Instant::now(), booked: 0 }.into()))
+        let now = Instant::now();
+        let books = Books {
+            gauge: Gauge::new(),
+            sent: 0,
+            states: Account { free: now, booked: 0 },
+            pushes: Account { free: now, booked: 0 },
+            share_of_pushes: now,
+            push_held_until: now,
+            held_until: now,
+            busy_until: now,
+            last_round: now,
+        };
+        Self(
+            Shared { books: books.into(), was_booked: Notify::new(), callers: AsyncMutex::new(()) }
+                .into(),
+        )
     }
 
+    /// How long a piece of a whole state would have to wait.
     pub fn backlog(&self) -> Duration {
-        self.0.lock().free - Instant::now()
+        self.0.books.lock().states.free - Instant::now()
     }
 
     /// How long to wait before sending `bytes` of a whole state.
     pub fn book(&self, bytes: usize) -> Duration {
-        let (now, mut account) = (Instant::now(), self.0.lock());
-        let wait = account.backlog(now);
-        account.free += time_for(bytes);
-        account.booked += bytes;
+        let (now, mut books) = self.books_for(bytes);
+        let rate = books.rate_for_states(now);
+        let wait = books.states.book(now, bytes, rate);
+        if !wait.is_zero() && rate < BYTES_PER_SECOND.into() {
+            books.held_until = books.held_until.max(now + wait);
+        }
         wait
+    }
+
+    /// Counts a push of about so many `bytes` that starts now. Says how long the next must wait.
+    pub fn book_push(&self, bytes: usize) -> Duration {
+        let (now, mut books) = self.books_for(bytes);
+        let rate = books.gauge.bytes_per_second();
+        books.pushes.book(now, bytes, rate);
+        let share = books.share_of_pushes.max(now) + time_for(bytes, LEAST_FOR_PUSHES * rate);
+        books.share_of_pushes = share.min(books.pushes.free);
+        let wait = books.share_of_pushes - (now + BURST);
+        if !wait.is_zero() {
+            books.push_held_until = now + wait + BURST;
+            books.held_until = books.held_until.max(now + wait);
+        }
+        wait
+    }
+
+    /// Waits until there is room to shake hands with a caller and answer it. Thousands call at once for
+    /// a newcomer's key, and its own first requests must not queue behind them.
+    pub async fn admit_caller(&self) {
+        let _turn = self.0.callers.lock().await;
+        let wait = self.book_push(HANDSHAKE_BYTES + 2 * HEAD_BYTES);
+        if !wait.is_zero() {
+            time::sleep(wait).await;
+        }
+        self.note(HANDSHAKE_BYTES);
     }
 
     /// Counts a request or an answer with a body of so many bytes.
@@ -51,27 +148,98 @@ impl Uplink {
 
     /// Counts `bytes` that are being sent now, whether or not they were booked.
     pub fn note(&self, bytes: usize) {
-        let (now, mut account) = (Instant::now(), self.0.lock());
-        let most = LONGEST_WAY_MADE.saturating_sub(account.backlog(now));
-        let unbooked = bytes.saturating_sub(account.booked);
-        account.booked -= bytes - unbooked;
-        account.free += time_for(unbooked).min(most);
+        let (now, mut books) = (Instant::now(), self.0.books.lock());
+        books.sent += bytes.min(LONGEST_IN_ONE_GO) as u64;
+        let (rate, rate_for_states) = (books.gauge.bytes_per_second(), books.rate_for_states(now));
+        books.pushes.note(now, bytes, rate);
+        if now >= books.push_held_until {
+            books.states.note(now, bytes, rate_for_states);
+        }
+    }
+
+    /// Whether enough is being sent for the link's rate to matter.
+    pub(crate) fn is_busy(&self) -> bool {
+        self.0.books.lock().is_busy(Instant::now())
+    }
+
+    pub(crate) async fn until_busy(&self) {
+        while !self.is_busy() {
+            self.0.was_booked.notified().await;
+        }
+    }
+
+    pub(crate) fn begin_round(&self) -> Round {
+        let (began, mut books) = (Instant::now(), self.0.books.lock());
+        let was_held = mem::replace(&mut books.last_round, began) < books.held_until;
+        Round { began, took: Duration::ZERO, stalled: Duration::ZERO, sent: books.sent, was_held }
+    }
+
+    pub(crate) fn end_round(&self, round: Round) {
+        let (now, mut books) = (Instant::now(), self.0.books.lock());
+        let round_trip = books.gauge.hear(round);
+        let rate = books.gauge.bytes_per_second();
+        tracing::debug!(?round, rate, "the uplink was probed");
+        // What was sent behind the probes is still queued, and goes before anything that is paced.
+        if let Some(round_trip) = round_trip {
+            let queue = time_for((books.sent - round.sent) as usize, rate).min(LONGEST_DRAIN);
+            let free = now + queue.saturating_sub(round_trip);
+            books.pushes.free = books.pushes.free.max(free);
+            books.states.free = books.states.free.max(free);
+        }
+    }
+
+    fn books_for(&self, bytes: usize) -> (Instant, MutexGuard<'_, Books>) {
+        let (now, mut books) = (Instant::now(), self.0.books.lock());
+        if now > books.last_round + PACE_LASTS {
+            books.gauge = Gauge::new();
+        }
+        let busy_until = books.busy_until.max(now) + time_for(bytes, SLOWEST);
+        books.busy_until = busy_until.min(now + 2 * time_for(WORTH_PROBING, SLOWEST));
+        self.0.was_booked.notify_one();
+        (now, books)
+    }
+}
+
+impl Books {
+    fn rate_for_states(&self, now: Instant) -> f64 {
+        let share = if now < self.push_held_until { LEAST_FOR_STATES } else { MOST_FOR_STATES };
+        f64::min(BYTES_PER_SECOND.into(), share * self.gauge.bytes_per_second())
+    }
+
+    fn is_busy(&self, now: Instant) -> bool {
+        self.busy_until > now + time_for(WORTH_PROBING, SLOWEST)
+            || now < self.held_until
+            || self.gauge.is_queued(now)
     }
 }
 
 impl Account {
+    fn book(&mut self, now: Instant, bytes: usize, rate: f64) -> Duration {
+        let wait = self.backlog(now, rate);
+        self.free += time_for(bytes, rate);
+        self.booked += bytes;
+        wait
+    }
+
+    fn note(&mut self, now: Instant, bytes: usize, rate: f64) {
+        let most = LONGEST_WAY_MADE.saturating_sub(self.backlog(now, rate));
+        let unbooked = bytes.saturating_sub(self.booked);
+        self.booked -= bytes - unbooked;
+        self.free += time_for(unbooked, rate).min(most);
+    }
+
     /// Time that went unused is not saved up, and nor is what was booked in excess.
-    fn backlog(&mut self, now: Instant) -> Duration {
+    fn backlog(&mut self, now: Instant, rate: f64) -> Duration {
         self.free = self.free.max(now);
         let backlog = self.free - now;
-        let most = (backlog + LONGEST_WAY_MADE) * BYTES_PER_SECOND;
-        self.booked = self.booked.min(most.as_secs() as usize);
+        let most = (backlog + LONGEST_WAY_MADE).as_secs_f64() * rate.min(BYTES_PER_SECOND.into());
+        self.booked = self.booked.min(most as usize);
         backlog
     }
 }
 
-fn time_for(bytes: usize) -> Duration {
-    Duration::from_secs(bytes as u64) / BYTES_PER_SECOND
+fn time_for(bytes: usize, rate: f64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / rate)
 }
 
 #[cfg(test)]

@@ -44,6 +44,9 @@ impl Request {
 pub struct Response {
     /// Each is given once.
     pub reports: Vec<Report>,
+    /// The tickets of the delegations that are still being carried out.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub under_way: Vec<u32>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

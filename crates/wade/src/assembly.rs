@@ -11,7 +11,7 @@ use wade_admin::{Activity, Monitor, Operator, Redactions};
 use wade_appservices::Appservices;
 use wade_client::{ClientApi, Registration, WebClients};
 use wade_federation::{Features, Federation};
-use wade_net::{Transport, WebClient};
+use wade_net::{Transport, Uplink, WebClient};
 use wade_store::Store;
 use wade_tasks::{Backoff, spawn};
 
@@ -29,6 +29,7 @@ pub(crate) struct Assembled {
     pub federation_api: Router,
     pub monitor: Arc<Monitor>,
     pub clock: wade_retention::Clock,
+    pub uplink: Uplink,
 }
 
 /// Builds the client API and the federation API, and starts the work behind them.
@@ -57,6 +58,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
     store.read(move |_| enrolling.enrol()).await.with_context(|| storage.cannot_use())?;
     let servers = outgoing.servers.clone();
     let transport = Transport::new(identity.clone(), outgoing)?;
+    let uplink = transport.uplink().clone();
     let rooms = home.open_rooms(&settings.media, Default::default()).await?;
     missing_ledger::warn_if_registration_is_closed(home)?;
     spawn(erase_purged_rooms(store.clone()));
@@ -163,7 +165,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
     let client_api = wade_http::allow_browsers(wade_admin::router(admin_services, router));
     let [client_api, federation_api] =
         [client_api, federation.router()].map(|api| activity.observe(api));
-    Ok(Assembled { client_api, federation_api, monitor, clock })
+    Ok(Assembled { client_api, federation_api, monitor, clock, uplink })
 }
 
 async fn erase_purged_rooms(store: Store) {

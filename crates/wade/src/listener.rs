@@ -25,6 +25,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use tower::ServiceExt;
 use wade_http::{Connections, MatrixError};
 use wade_limits::sizes;
+use wade_net::Uplink;
 use wade_tasks::{Side, shake_hands};
 
 /// Enough for every server of a large room to reconnect at once.
@@ -43,6 +44,7 @@ const GRACE: Duration = Duration::from_secs(3);
 pub(crate) struct Listener {
     socket: TcpListener,
     tls: Option<TlsAcceptor>,
+    uplink: Option<Uplink>,
 }
 
 impl Listener {
@@ -57,13 +59,19 @@ impl Listener {
             ErrorKind::PermissionDenied => anyhow!("a port below 1024 needs CAP_NET_BIND_SERVICE"),
             _ => error.into(),
         });
-        Ok(Self { socket: socket.with_context(|| format!("cannot listen on {address}"))?, tls })
+        let socket = socket.with_context(|| format!("cannot listen on {address}"))?;
+        Ok(Self { socket, tls, uplink: None })
+    }
+
+    /// Has handshakes wait for room on `uplink`.
+    pub(crate) fn paced_by(self, uplink: Uplink) -> Self {
+        Self { uplink: Some(uplink), ..self }
     }
 
     /// Another handle on the same socket, which stays open until both are gone.
     pub(crate) fn duplicate(&self) -> Result<Self> {
         let socket = TcpListener::from_std(self.socket.as_fd().try_clone_to_owned()?.into())?;
-        Ok(Self { socket, tls: self.tls.clone() })
+        Ok(Self { socket, tls: self.tls.clone(), uplink: self.uplink.clone() })
     }
 
     pub(crate) fn url(&self) -> Result<String> {
@@ -79,7 +87,11 @@ impl Listener {
                 Ok((stream, remote)) => {
                     let (router, stop) = (router.clone(), stop.child_token());
                     let connection = Connection::new(remote, &budgets, router, stop);
-                    connections.spawn(connection.open(stream, self.tls.clone()));
+                    connections.spawn(connection.open(
+                        stream,
+                        self.tls.clone(),
+                        self.uplink.clone(),
+                    ));
                 }
                 // Most likely out of files, which passes as connections end.
                 Err(error) => {
@@ -113,12 +125,15 @@ impl Connection {
         Self { remote, account: budgets.open(remote.ip()), router, stop }
     }
 
-    async fn open(self, stream: TcpStream, tls: Option<TlsAcceptor>) {
+    async fn open(self, stream: TcpStream, tls: Option<TlsAcceptor>, uplink: Option<Uplink>) {
         let serve = async {
             stream.set_nodelay(true)?;
             let Some(tls) = tls else { return self.serve(stream).await };
             let handshake = timeout(HANDSHAKE_TIMEOUT, async {
                 stream.readable().await?;
+                if let Some(uplink) = &uplink {
+                    uplink.admit_caller().await;
+                }
                 let buffer = Some(sizes::REQUEST_HEAD);
                 let accept = async move {
                     let accept =

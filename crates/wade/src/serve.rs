@@ -106,7 +106,7 @@ async fn start_and_serve(settings: Settings, starting_on: &mut Option<Postgres>)
 
     let (peers_too, clients_too) =
         (settings.client_serves_federation, settings.federation.serve_clients);
-    let Assembled { client_api, federation_api, monitor, clock } =
+    let Assembled { client_api, federation_api, monitor, clock, uplink } =
         assemble(settings, &home).await?;
     // Before any request, since a restore takes a ledger without this note for none.
     if last_kept.is_none() && home.store.complete_ledger() {
@@ -132,7 +132,7 @@ async fn start_and_serve(settings: Settings, starting_on: &mut Option<Postgres>)
         stop.run_until_cancelled(announce),
         stop.run_until_cancelled(https.renew(&home.storage.folder)),
         clients.serve(client_api, connections.clone(), stop.clone()),
-        peers.serve(federation_api, connections.clone(), stop.clone()),
+        peers.paced_by(uplink).serve(federation_api, connections.clone(), stop.clone()),
         OptionFuture::from(metrics.map(|it| it.serve(monitor.clone(), connections, stop.clone()))),
         async {
             let outcome = tokio::select! {

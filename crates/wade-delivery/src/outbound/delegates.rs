@@ -49,7 +49,7 @@ pub use self::{
     service::DelegateService,
 };
 use super::{
-    load::{self, Payload},
+    load::{self, Payload, Priority},
     machine::Input,
     outbox::{DelegateUse, DelegatedRange},
     stretches::Delegable,
@@ -85,6 +85,7 @@ struct RoomDelegates {
 struct Distribution {
     room: Room,
     payload: Payload,
+    priority: Priority,
     lane: Lane,
     entitled: Candidates,
 }
@@ -171,7 +172,7 @@ impl Delegates {
             // A delegate could strip it, and a plain peer would keep that in its state (journal/delivery-to-plain-peers.md).
             let has_a_setting = run.iter().any(|it| it.slot().is_some_and(|it| !it.is_member()));
             let fates = match coordinator.as_ref().filter(|_| sender == self.us) {
-                _ if has_a_setting => self.push(job.payload, rest).await,
+                _ if has_a_setting => self.push(job.payload, job.priority, rest).await,
                 Some(coordinator) => {
                     let included = HashSet::<_>::from_iter(&rest);
                     let others = status.destinations.servers().filter(|it| !included.contains(it));
@@ -220,7 +221,22 @@ impl Delegates {
         let reserves = reserves.into_iter().flatten();
         let reserves = reserves.filter(|it| !witnesses.contains(it) && is_entitled(it)).collect();
         let entitled = Candidates { witnesses, reserves };
-        Distribution { room: room.clone(), payload, lane, entitled }
+        Distribution {
+            room: room.clone(),
+            payload,
+            priority: self.priority(room, sender),
+            lane,
+            entitled,
+        }
+    }
+
+    fn priority(&self, room: &Room, sender: &ServerName) -> Priority {
+        let is_new = |it: &mut RoomDelegates| it.assignment.is_newcomer(Instant::now(), sender);
+        if *sender != self.us && self.room_delegates(room, is_new) {
+            Priority::First
+        } else {
+            Priority::Usual
+        }
     }
 
     /// Returns once every share is queued. The future gives a fate for each of `peers`.
@@ -238,7 +254,7 @@ impl Delegates {
         for (delegate, places) in shares {
             let share = Vec::from_iter(places.iter().map(|&place| peers[place].clone()));
             let fates = match *delegate == self.us {
-                true => self.push(job.payload.clone(), share).await,
+                true => self.push(job.payload.clone(), job.priority, share).await,
                 false => {
                     let task = Task::PushTo(share.clone());
                     self.delegation(job.clone(), delegate, task, share, attempts - 1)
@@ -283,6 +299,7 @@ impl Delegates {
             if let Some(taken) = taken {
                 return Fate::where_taken(taken, &Fate::Reported(delegate));
             }
+            tracing::debug!(%delegate, peers = peers.len(), "a share goes elsewhere");
             let (room, roster) = (&job.room, this.rosters.of(&job.room));
             let coordinator =
                 || this.coordinator(room, &roster, &job.entitled.witnesses, peers.len());
@@ -303,9 +320,10 @@ impl Delegates {
     async fn push(
         &self,
         payload: Payload,
+        priority: Priority,
         peers: Vec<OwnedServerName>,
     ) -> BoxFuture<'static, Vec<Fate>> {
-        let (shares, taken) = load::divide(payload, peers, Instant::now());
+        let (shares, taken) = load::divide(payload, priority, peers, Instant::now());
         self.inputs.send(Input::Carry(shares)).await.ok();
         taken.map(|taken| Fate::where_taken(taken, &Fate::Taken)).boxed()
     }

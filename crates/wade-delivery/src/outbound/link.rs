@@ -57,6 +57,9 @@ pub(super) enum Queue {
     Warm,
     Cold,
     Failing,
+    /// Cold, and owed only EDUs. One change of a device list may add thousands, which must not delay
+    /// the events of the others.
+    EdusOnly,
 }
 
 #[derive(Default)]

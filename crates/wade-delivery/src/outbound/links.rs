@@ -8,11 +8,12 @@ use std::{
 };
 
 use ruma::{OwnedRoomId, OwnedServerName, ServerName};
+use wade_net::{HANDSHAKE_BYTES, HEAD_BYTES};
 use wade_rooms::OutboxIndex;
 
 use super::{
     link::{Batch, Ending, Link, Outcome, Queue},
-    load::Share,
+    load::{Clock, Share},
     pace::Paced,
     report::PeerReports,
     suspects::{Caution, Line, Suspects},
@@ -23,6 +24,22 @@ use crate::transaction::MAX_PDUS;
 const MAX_SHARES: usize = 256;
 
 const WRONG_REMEMBERED: Duration = Duration::from_mins(30);
+
+/// Where the uplink is short, whoever has waited longest goes first, but by so many seconds later. So
+/// no queue comes to a halt.
+const QUEUES: [(Queue, u64); 5] = [
+    (Queue::Close, 0),
+    (Queue::Warm, 60),
+    (Queue::Cold, 60),
+    (Queue::Failing, 62),
+    (Queue::EdusOnly, 70),
+];
+
+/// The uplink counts as short for this long after a push has had to wait for it.
+const SHORT_FOR: Duration = Duration::from_secs(1);
+
+/// About what an event or an EDU takes. The uplink counts the difference when it is sent.
+const ITEM_BYTES: usize = 800;
 
 /// Transactions start at a steady rate rather than in a fixed number of slots, so a peer that
 /// hangs holds nothing that another needs.
@@ -43,14 +60,48 @@ pub(super) enum Contents {
     Edus,
 }
 
+impl Contents {
+    /// About what the uplink must carry for it. A failing peer is unlikely to take anything.
+    fn bytes(&self, queue: Queue) -> usize {
+        let body = match self {
+            Self::Own(batch) => {
+                batch.iter().map(|(_, it)| (it.end.0 - it.start.0) as usize * ITEM_BYTES).sum()
+            }
+            Self::Carried(shares) => shares
+                .iter()
+                .flat_map(|it| it.payload().iter())
+                .map(|(_, json)| json.get().len())
+                .sum(),
+            Self::Edus => ITEM_BYTES,
+        };
+        match queue {
+            Queue::Close | Queue::Warm => HEAD_BYTES + body,
+            Queue::Cold | Queue::EdusOnly => HANDSHAKE_BYTES + HEAD_BYTES + body,
+            Queue::Failing => 0,
+        }
+    }
+}
+
+/// A transaction that is to start now.
+#[derive(Debug)]
+pub(super) struct Push {
+    pub(super) peer: OwnedServerName,
+    pub(super) contents: Contents,
+    pub(super) caution: Option<Caution>,
+    pub(super) bytes: usize,
+}
+
 pub(super) struct Links {
     peers: HashMap<OwnedServerName, Peer>,
-    /// Indexed by [`Queue`].
-    queues: [Paced<OwnedServerName>; 4],
-    /// Peers without an open connection that are owed only EDUs. One change of a device list may
-    /// add thousands, which must not delay the events of the others.
-    edus_only: Paced<OwnedServerName>,
+    /// In the order of [`QUEUES`].
+    queues: [Paced<OwnedServerName>; QUEUES.len()],
     resting: BTreeSet<(Instant, OwnedServerName)>,
+    /// Until then the uplink has no room, but for [`Queue::Close`].
+    held_until: Instant,
+    /// Whether the last push was followed by a wait for the uplink, and when one last was.
+    is_held: bool,
+    last_held: Option<Instant>,
+    loads: Vec<Clock>,
 }
 
 #[derive(Default)]
@@ -76,12 +127,27 @@ struct Peer {
 
 impl Links {
     pub(super) fn new(Intervals { warm, cold, failing }: Intervals, now: Instant) -> Self {
-        let queues = [warm, warm, cold, failing].map(|interval| Paced::new(interval, now));
+        let queues =
+            [warm, warm, cold, failing, cold * 2].map(|interval| Paced::new(interval, now));
         Self {
             peers: HashMap::new(),
             queues,
-            edus_only: Paced::new(cold * 2, now),
             resting: BTreeSet::new(),
+            held_until: now,
+            is_held: false,
+            last_held: None,
+            loads: Vec::new(),
+        }
+    }
+
+    /// To be called after each push, with the time for which the uplink has no room for the next.
+    pub(super) fn hold(&mut self, now: Instant, time: Duration) {
+        if let Some(since) = self.last_held.filter(|_| self.is_held) {
+            self.loads.retain(|load| load.stop_for(since..now));
+        }
+        (self.held_until, self.is_held) = (now + time, !time.is_zero());
+        if self.is_held {
+            self.last_held = Some(now);
         }
     }
 
@@ -118,12 +184,22 @@ impl Links {
     }
 
     /// A failing peer is given up on at once, unless it is time to try it again.
-    pub(super) fn carry(&mut self, now: Instant, name: OwnedServerName, share: Share) {
-        let Peer { link, shares, .. } = self.peers.entry(name.clone()).or_default();
-        if shares.len() < MAX_SHARES && (!link.is_failing() || link.is_free(now)) {
-            shares.push_back(share);
-            self.enqueue(now, name);
+    pub(super) fn carry(&mut self, now: Instant, load: Vec<(OwnedServerName, Share)>) {
+        let is_urgent = load.iter().any(|(_, share)| share.is_urgent());
+        self.loads.retain(|load| load.stop_for(now..now));
+        self.loads.extend(load.first().map(|(_, share)| share.clock()));
+        let mut names = Vec::new();
+        for (name, share) in load {
+            let Peer { link, shares, .. } = self.peers.entry(name.clone()).or_default();
+            if shares.len() < MAX_SHARES && (!link.is_failing() || link.is_free(now)) {
+                shares.push_back(share);
+                names.push(name);
+            }
         }
+        for queue in self.queues.iter_mut().filter(|_| is_urgent) {
+            queue.hurry(|name| self.peers.get(name).is_some_and(Peer::is_urgent));
+        }
+        names.into_iter().for_each(|name| self.enqueue(now, name));
     }
 
     pub(super) fn showed_life(&mut self, name: OwnedServerName) {
@@ -137,40 +213,43 @@ impl Links {
         &mut self,
         now: Instant,
         mut owed: impl FnMut(&OwnedRoomId, &OwnedServerName) -> Option<Range<OutboxIndex>>,
-    ) -> Option<(OwnedServerName, Contents, Option<Caution>)> {
+    ) -> Option<Push> {
         while self.resting.first().is_some_and(|(until, _)| *until <= now) {
             let (_, name) = self.resting.pop_first()?;
             self.enqueue(now, name);
         }
-        for queue in &mut self.queues {
-            while let Some(name) = queue.pop(now) {
-                let Some(peer) = self.peers.get_mut(&name) else { continue };
-                if let Some(contents) = peer.start(now, |room| owed(room, &name)) {
-                    return Some((name, contents, peer.caution(now)));
+        let is_short = self.last_held.is_some_and(|at| now < at + SHORT_FOR);
+        loop {
+            let queue = self.next_queue(now)?;
+            let name = self.queues[queue as usize].pop(now)?;
+            let Some(peer) = self.peers.get_mut(&name) else { continue };
+            if queue == Queue::EdusOnly {
+                peer.is_in_edus_only = false;
+                // Events may have put it in another queue meanwhile.
+                if !peer.link.is_free(now) {
+                    continue;
                 }
             }
-        }
-        while let Some(name) = self.edus_only.pop(now) {
-            let Some(peer) = self.peers.get_mut(&name) else { continue };
-            peer.is_in_edus_only = false;
-            // Events may have put it in another queue meanwhile.
-            if peer.link.is_free(now)
-                && let Some(contents) = peer.start(now, |room| owed(room, &name))
-            {
-                return Some((name, contents, peer.caution(now)));
+            if let Some(contents) = peer.start(now, is_short, |room| owed(room, &name)) {
+                let (caution, bytes) = (peer.caution(now), contents.bytes(queue));
+                return Some(Push { peer: name, contents, caution, bytes });
             }
         }
-        None
+    }
+
+    fn next_queue(&self, now: Instant) -> Option<Queue> {
+        let ready = QUEUES.iter().zip(&self.queues).filter_map(|(&(queue, later), waiting)| {
+            let due =
+                waiting.due(now).filter(|_| queue == Queue::Close || self.held_until <= now)?;
+            Some((queue, due + Duration::from_secs(later)))
+        });
+        ready.min_by_key(|(_, due)| *due).map(|(queue, _)| queue)
     }
 
     pub(super) fn wake_at(&self) -> Option<Instant> {
-        let backoff_ends = self.resting.first().map(|(until, _)| *until);
-        self.queues
-            .iter()
-            .chain([&self.edus_only])
-            .filter_map(Paced::wake_at)
-            .chain(backoff_ends)
-            .min()
+        let [close, others @ ..] = &self.queues;
+        let others = others.iter().filter_map(Paced::wake_at).map(|at| at.max(self.held_until));
+        others.chain(close.wake_at()).chain(self.resting.first().map(|(until, _)| *until)).min()
     }
 
     pub(super) fn end(&mut self, now: Instant, name: &OwnedServerName, outcome: Outcome) -> Ending {
@@ -211,10 +290,10 @@ impl Links {
         };
         if peer.link.queue(now) == Queue::Cold && !peer.is_owed_events() {
             if !mem::replace(&mut peer.is_in_edus_only, true) {
-                self.edus_only.push(name);
+                self.queues[Queue::EdusOnly as usize].push(now, name, false);
             }
         } else if let Some(queue) = peer.link.queue_up(now) {
-            self.queues[queue as usize].push(name);
+            self.queues[queue as usize].push(now, name, peer.is_urgent());
         }
     }
 }
@@ -222,6 +301,29 @@ impl Links {
 impl Peer {
     fn is_owed_events(&self) -> bool {
         self.link.has_batch() || !self.due.is_empty() || !self.shares.is_empty()
+    }
+
+    fn is_urgent(&self) -> bool {
+        self.shares.iter().any(Share::is_urgent)
+    }
+
+    /// Lets urgent shares overtake a backlog, and says how many shares go first. Those that they cite, and
+    /// so on, stay ahead of them, or the peer would ask us for those. It has any other ancestors from the
+    /// servers that have built on them.
+    fn put_urgent_first(&mut self, now: Instant) -> usize {
+        if self.shares.iter().all(|it| it.is_urgent() || it.age(now) < SHORT_FOR) {
+            return usize::MAX;
+        }
+        let (mut first, mut rest) = (VecDeque::<Share>::new(), VecDeque::new());
+        while let Some(share) = self.shares.pop_back() {
+            match share.is_urgent() || first.iter().any(|it| it.builds_on(&share)) {
+                true => first.push_front(share),
+                false => rest.push_front(share),
+            }
+        }
+        let count = first.len();
+        self.shares.extend(first.into_iter().chain(rest));
+        count
     }
 
     /// For the transaction that has just been started.
@@ -232,6 +334,7 @@ impl Peer {
     fn start(
         &mut self,
         now: Instant,
+        is_link_short: bool,
         mut owed: impl FnMut(&OwnedRoomId) -> Option<Range<OutboxIndex>>,
     ) -> Option<Contents> {
         self.last_started = Some(now);
@@ -270,7 +373,9 @@ impl Peer {
         }
         self.edus_went_after_shares = false;
         let mut pdus = 0;
-        let fitting = self.shares.iter().take_while(|share| {
+        let wanted =
+            if is_link_short && self.is_urgent() { self.put_urgent_first(now) } else { usize::MAX };
+        let fitting = self.shares.iter().take(wanted).take_while(|share| {
             pdus += share.payload().len();
             pdus <= MAX_PDUS as usize
         });

@@ -17,11 +17,10 @@ use super::{
     doubts::{Doubts, Subject},
     fallback::Fallback,
     link::Outcome,
-    links::{Contents, Intervals, Links},
+    links::{Intervals, Links, Push},
     load::Share,
     outbox::{DelegatedRange, News, Next, Outbox},
     report::PeerReports,
-    suspects::Caution,
     withheld::Omission,
 };
 use crate::transaction::MAX_PDUS;
@@ -48,6 +47,8 @@ pub(super) enum Input {
     /// A peer made an authenticated request of us, or granted one of ours.
     Alive(OwnedServerName),
     Saved(OwnedRoomId),
+    /// The uplink has no room for another transaction for so long.
+    UplinkFull(Duration),
     /// Push a load that we have taken on as a delegate.
     Carry(Vec<(OwnedServerName, Share)>),
     /// The oldest open consignment has ended, with a fate for each of its peers.
@@ -62,7 +63,7 @@ pub(super) enum Input {
 #[derive(Debug)]
 pub(super) enum Effect {
     /// Send one transaction, and report with [`Input::Ended`].
-    Send(OwnedServerName, Contents, Option<Caution>),
+    Send(Push),
     /// Save a room's cursors, and report with [`Input::Saved`]. Failing costs only a repeat.
     Save(OwnedRoomId, Cursors),
     /// Report with [`Input::Consigned`].
@@ -139,6 +140,7 @@ impl Machine {
             }
             Input::Edus(peers) => peers.into_iter().for_each(|peer| self.links.owe_edus(now, peer)),
             Input::Ended(peer, outcome) => self.ended(now, peer, outcome),
+            Input::UplinkFull(time) => self.links.hold(now, time),
             Input::Alive(peer) => self.links.showed_life(peer),
             Input::Saved(id) => {
                 if let Some(room) = self.rooms.get_mut(&id) {
@@ -146,9 +148,7 @@ impl Machine {
                 }
                 self.review(now, &id, []);
             }
-            Input::Carry(shares) => {
-                shares.into_iter().for_each(|(peer, share)| self.links.carry(now, peer, share));
-            }
+            Input::Carry(shares) => self.links.carry(now, shares),
             Input::Consigned(id, consignment, fates) => {
                 self.consigned(now, &id, consignment, fates)
             }
@@ -166,8 +166,8 @@ impl Machine {
             return Some(effect);
         }
         let owed = |id: &_, peer: &_| self.rooms.get_mut(id)?.outbox.next_for(peer);
-        if let Some((peer, contents, caution)) = self.links.poll(now, owed) {
-            return Some(Effect::Send(peer, contents, caution));
+        if let Some(push) = self.links.poll(now, owed) {
+            return Some(Effect::Send(push));
         }
         let doubt = |(id, peer): &Subject| self.rooms.get_mut(id)?.outbox.doubt(peer);
         self.doubts.poll(now, doubt).map(|(subject, range)| Effect::Inquire(subject, range))

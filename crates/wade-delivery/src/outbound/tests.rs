@@ -1,6 +1,7 @@
 //! The machine on a clock of our own.
 
 mod delegated;
+mod short_link;
 mod withheld;
 
 use std::{
@@ -14,7 +15,7 @@ use wade_store::{Cursors, rooms::Span};
 
 use super::{
     link::Outcome::{self, Deferred, Indigestible, PutAside, Taken},
-    links::{Contents, Intervals},
+    links::{Contents, Intervals, Push},
     machine::{Effect, Input, Machine},
     outbox::{DelegateUse, News},
     withheld::Certainty,
@@ -117,12 +118,12 @@ impl Story {
                     self.saved.push((room.clone(), cursors));
                     self.machine.handle(self.now, Input::Saved(room));
                 }
-                Some(Effect::Send(peer, Contents::Own(batch), _)) => {
+                Some(Effect::Send(Push { peer, contents: Contents::Own(batch), .. })) => {
                     let stretches =
                         batch.iter().map(|(id, r)| (id.to_string(), r.start.0..r.end.0));
                     sent.push((peer.to_string(), stretches.collect()));
                 }
-                Some(Effect::Send(peer, Contents::Edus, _)) => {
+                Some(Effect::Send(Push { peer, contents: Contents::Edus, .. })) => {
                     sent.extend(sent_edus(peer.as_str()))
                 }
                 Some(other) => self.others.push(other),

@@ -19,7 +19,7 @@ pub(crate) async fn carry(
     let vet = move |view: &View, asker: &_| Ok(Job::vet_all(view, &id, asker, delegations)?);
     let jobs = read_as_member(&rooms, &room_id, &origin, vet).await?;
     let room = rooms.get(&room_id).ok_or_else(|| MatrixError::not_found("The room is gone"))?;
-    Ok(Response { reports: delegate_service.accept(&room, &origin, jobs)? })
+    delegate_service.accept(&room, &origin, jobs)
 }
 
 impl From<Unfit> for Denial {

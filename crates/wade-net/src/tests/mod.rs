@@ -3,5 +3,6 @@
 mod answers;
 mod discovery;
 mod own_answers;
+mod uplink;
 mod web;
 pub(crate) mod world;

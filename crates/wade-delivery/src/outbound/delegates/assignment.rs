@@ -75,6 +75,8 @@ pub(super) struct Assignment {
     backoffs: HashMap<OwnedServerName, Suspension>,
     /// These are apart from the back-offs, which a report ends, and a liar goes on reporting.
     dismissals: HashMap<OwnedServerName, Suspension>,
+    /// When each server entered the room, if that was lately.
+    entered: HashMap<OwnedServerName, Instant>,
     /// Those that have joined through us, with when each came.
     strangers: HashMap<OwnedServerName, (Instant, Lane)>,
     /// When each of their sites first came.
@@ -99,11 +101,13 @@ impl Suspension {
 impl Assignment {
     /// Whoever is in the first audience that we see counts as having been there for long.
     pub(super) fn watch(&mut self, now: Instant, destinations: &Destinations) {
+        self.entered.retain(|_, came| now < *came + DETOUR_LASTS);
         if self.destinations.servers().next().is_some() {
             for server in destinations.changed_since(&self.destinations) {
                 if destinations.contains(server) && !self.destinations.contains(server) {
                     let rest = Suspension { until: now + PROBATION, next: BACKOFF.first };
                     self.backoffs.insert(server.clone(), rest);
+                    self.entered.insert(server.clone(), now);
                 } else if !destinations.contains(server) {
                     self.backoffs.remove(server);
                     self.dismissals.remove(server);
@@ -111,6 +115,12 @@ impl Assignment {
             }
         }
         self.destinations = destinations.clone();
+    }
+
+    /// Whether `server` is about to enter the room, or has just done so.
+    pub(super) fn is_newcomer(&self, now: Instant, server: &ServerName) -> bool {
+        !self.destinations.contains(server)
+            || self.entered.get(server).is_some_and(|came| now < *came + DETOUR_LASTS)
     }
 
     pub(super) fn may_serve(&self, now: Instant, delegate: &ServerName) -> bool {

@@ -9,6 +9,8 @@ use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
 use tokio::sync::oneshot;
 use wade_protocol::delegation::Report;
 
+use crate::outbound::load::LONGEST;
+
 /// 40 Mbit/s for everybody, which leaves most of a small server's uplink. One server gets half.
 const BYTES_PER_SECOND: f64 = 5e6;
 /// Unused time that may be made up for at once: enough for a clump of joins among few delegates.
@@ -27,6 +29,8 @@ pub(super) struct Quotas {
 struct Account {
     paid_until: Instant,
     distrusted_until: Instant,
+    /// By their tickets, with when each began.
+    under_way: Vec<(Instant, OwnedRoomId, u32)>,
     reports: Vec<(Instant, OwnedRoomId, Report)>,
     latest: Option<oneshot::Receiver<()>>,
 }
@@ -80,6 +84,15 @@ impl Quotas {
         self.account(now, origin).distrusted_until = now + DISTRUST;
     }
 
+    pub(super) fn begin(&mut self, now: Instant, origin: &ServerName, room: &RoomId, ticket: u32) {
+        self.account(now, origin).under_way.push((now, room.to_owned(), ticket));
+    }
+
+    pub(super) fn under_way(&self, origin: &ServerName, room: &RoomId) -> Vec<u32> {
+        let all = self.accounts.get(origin).into_iter().flat_map(|it| &it.under_way);
+        all.filter(|(_, id, _)| id == room).map(|(.., ticket)| *ticket).collect()
+    }
+
     pub(super) fn file(
         &mut self,
         now: Instant,
@@ -87,7 +100,9 @@ impl Quotas {
         room: &RoomId,
         report: Report,
     ) {
-        self.account(now, origin).reports.push((now, room.to_owned(), report));
+        let Account { under_way, reports, .. } = self.account(now, origin);
+        under_way.retain(|(_, id, ticket)| id != room || *ticket != report.ticket);
+        reports.push((now, room.to_owned(), report));
     }
 
     pub(super) fn collect(&mut self, origin: &ServerName, room: &RoomId) -> Vec<Report> {
@@ -98,8 +113,8 @@ impl Quotas {
     }
 
     fn account(&mut self, now: Instant, origin: &ServerName) -> &mut Account {
-        let new =
-            Account { paid_until: now, distrusted_until: now, reports: Vec::new(), latest: None };
+        let (under_way, reports, latest) = Default::default();
+        let new = Account { paid_until: now, distrusted_until: now, under_way, reports, latest };
         self.accounts.entry(origin.to_owned()).or_insert(new)
     }
 
@@ -108,9 +123,15 @@ impl Quotas {
             return;
         }
         self.swept = now;
-        self.accounts.retain(|_, Account { paid_until, distrusted_until, reports, .. }| {
-            reports.retain(|(filed, ..)| now < *filed + KEPT);
-            now < *paid_until + KEPT || now < *distrusted_until || !reports.is_empty()
-        });
+        self.accounts.retain(
+            |_, Account { paid_until, distrusted_until, under_way, reports, .. }| {
+                under_way.retain(|(began, ..)| now < *began + 2 * LONGEST);
+                reports.retain(|(filed, ..)| now < *filed + KEPT);
+                now < *paid_until + KEPT
+                    || now < *distrusted_until
+                    || !reports.is_empty()
+                    || !under_way.is_empty()
+            },
+        );
     }
 }

@@ -16,7 +16,7 @@ use ruma::{OwnedEventId, OwnedServerName, ServerName};
 use tokio::{sync::watch, time};
 use wade_http::MatrixError;
 use wade_keys::Route;
-use wade_protocol::delegation::Report;
+use wade_protocol::delegation::{Report, Response};
 use wade_rooms::{Room, View};
 use wade_tasks::spawn_worker;
 
@@ -58,23 +58,25 @@ impl DelegateService {
         Self { delegates, inbox, quotas, outstanding: watch::Sender::default() }
     }
 
-    /// Starts the jobs, and gives the reports on `origin`'s earlier ones that have ended.
+    /// Starts the jobs, and says which of `origin`'s have ended, and how, and which are under way.
     pub fn accept(
         &self,
         room: &Room,
         origin: &OwnedServerName,
         jobs: Vec<Job>,
-    ) -> wade_http::Result<Vec<Report>> {
+    ) -> wade_http::Result<Response> {
         let mut quotas = self.quotas.lock();
         let turns = quotas.admit(Instant::now(), origin, jobs.iter().map(Job::bytes));
         for (job, turn) in jobs.into_iter().zip(turns.ok_or(MatrixError::limit_exceeded(DISTRUST))?)
         {
+            quotas.begin(Instant::now(), origin, room.id(), job.ticket);
             spawn_worker(
                 "delivery as a delegate",
                 self.clone().work(room.clone(), origin.clone(), job, turn),
             );
         }
-        Ok(quotas.collect(origin, room.id()))
+        let under_way = quotas.under_way(origin, room.id());
+        Ok(Response { reports: quotas.collect(origin, room.id()), under_way })
     }
 
     /// Waits until we can say what lies behind any of `events` that we have passed on.
@@ -97,7 +99,8 @@ impl DelegateService {
         let (reception, fates) = match role {
             Role::Delegate => {
                 let taking = self.take_in(&room, &origin, &payload);
-                let fates = self.delegates.push(payload.clone(), peers.clone()).await;
+                let priority = self.delegates.priority(&room, &sender);
+                let fates = self.delegates.push(payload.clone(), priority, peers.clone()).await;
                 drop(turn);
                 (taking.await, fates)
             }

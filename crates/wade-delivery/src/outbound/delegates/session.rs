@@ -3,7 +3,10 @@
 //! One request at a time keeps the delegations in order and on one warm connection. A delegate
 //! answers at once, so its silence shows long before a slow peer's would.
 
-use std::{collections::HashMap, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    time::Duration,
+};
 
 use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
 use tokio::{
@@ -11,13 +14,16 @@ use tokio::{
     time::{self, Instant},
 };
 use wade_net::{Limits, Transport};
-use wade_protocol::delegation::{Delegation, MAX_DELEGATIONS, Report, Request, Task};
+use wade_protocol::delegation::{Delegation, MAX_DELEGATIONS, Report, Request, Response, Task};
 use wade_tasks::spawn_worker;
 
-use crate::outbound::load::{Payload, TIMEOUT};
+use crate::outbound::load::{LONGEST, Payload, TIMEOUT};
 
 /// Time for a cold connection, and for the delegate to fetch our key.
 const LIMITS: Limits = Limits { timeout: Duration::from_secs(3), max_bytes: 4 << 20 };
+/// Where one of the two is short, an answer may take so many times as long as those before it have.
+const ALLOWANCE: u32 = 4;
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(12);
 
 const MAX_WAITING: usize = 256;
 const ASK_EVERY: Duration = Duration::from_secs(1);
@@ -29,6 +35,8 @@ pub(super) struct Line(mpsc::Sender<(Delegation, Open)>);
 struct Open {
     taken_by: oneshot::Sender<Vec<OwnedServerName>>,
     deadline: Instant,
+    /// The same, while the delegate says that it is still at work.
+    last_deadline: Instant,
 }
 
 impl Line {
@@ -59,7 +67,9 @@ impl Line {
         let pdus = payload.iter().map(|(_, json)| json.clone()).collect();
         let delegation = Delegation { ticket: rand::random(), pdus, task };
         let (taken_by, report) = oneshot::channel();
-        self.0.try_send((delegation, Open { taken_by, deadline: Instant::now() + timeout })).ok();
+        let deadline = Instant::now() + timeout;
+        let open = Open { taken_by, deadline, last_deadline: deadline + (LONGEST - TIMEOUT) };
+        self.0.try_send((delegation, open)).ok();
         report
     }
 }
@@ -70,7 +80,7 @@ async fn converse(
     delegate: OwnedServerName,
     mut waiting: mpsc::Receiver<(Delegation, Open)>,
 ) {
-    let mut open = HashMap::<u32, Open>::new();
+    let (mut open, mut limits) = (HashMap::<u32, Open>::new(), LIMITS);
     loop {
         let (mut new, pause) = (Vec::new(), if open.is_empty() { IDLE } else { ASK_EVERY });
         time::timeout(pause, waiting.recv_many(&mut new, MAX_DELEGATIONS)).await.ok();
@@ -82,16 +92,89 @@ async fn converse(
             open.insert(delegation.ticket, awaited);
             delegations.push(delegation);
         }
-        let request = Request::new(room.clone(), delegations);
-        let reports = match transport.send_within(&delegate, request, LIMITS).await {
-            Ok(answer) => answer.reports,
-            Err(error) => return tracing::debug!(%room, %delegate, %error, "a delegate failed"),
-        };
+        let (request, asked) = (Request::new(room.clone(), delegations), Instant::now());
+        let Response { reports, under_way } =
+            match transport.send_within(&delegate, request, limits).await {
+                Ok(answer) => answer,
+                Err(error) => return tracing::debug!(%room, %delegate, %error, "a delegate failed"),
+            };
+        let allowed = (ALLOWANCE * asked.elapsed()).max(limits.timeout * 7 / 8);
+        limits.timeout = allowed.clamp(LIMITS.timeout, LONGEST_TIMEOUT);
         for Report { ticket, taken_by } in reports {
             open.remove(&ticket).map(|open| open.taken_by.send(taken_by));
         }
-        if open.values().any(|open| open.deadline < Instant::now()) {
+        let (now, under_way) = (Instant::now(), HashSet::<_>::from_iter(under_way));
+        let is_overdue = |(ticket, open): (_, &Open)| match under_way.contains(ticket) {
+            true => open.last_deadline < now,
+            false => open.deadline < now,
+        };
+        if open.iter().any(is_overdue) {
             return tracing::debug!(%room, %delegate, "a delegate did not report");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{io, sync::Arc};
+
+    use futures_util::{FutureExt, future::BoxFuture};
+    use ruma::{room_id, server_name};
+    use serde_json::{Value, json};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
+    use wade_graph::Identity;
+    use wade_net::{Network, Settings, Stream};
+
+    use super::*;
+
+    /// It answers by the first ticket that it was given, and by the time since.
+    #[derive(Debug)]
+    struct Delegate(fn(&Value, Duration) -> Value);
+
+    impl Network for Delegate {
+        fn connect(&self, _: &ServerName) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
+            let ((ours, mut theirs), answer, began) = (duplex(4096), self.0, Instant::now());
+            tokio::spawn(async move {
+                let (mut request, mut first) = (Vec::new(), None::<Value>);
+                while theirs.read_buf(&mut request).await.ok()? > 0 {
+                    let Some((_, body)) = str::from_utf8(&request).ok()?.split_once("\r\n\r\n")
+                    else {
+                        continue;
+                    };
+                    let Ok(body) = serde_json::from_str(body) else { continue };
+                    let ticket = &first.get_or_insert(body)["commissions"][0]["ticket"];
+                    let body = answer(ticket, began.elapsed()).to_string();
+                    let whole =
+                        format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+                    theirs.write_all(whole.as_bytes()).await.ok()?;
+                    request.clear();
+                }
+                Some(())
+            });
+            async { Ok(Box::new(ours) as _) }.boxed()
+        }
+    }
+
+    /// Whether the delegate's report is heard, and after how many seconds the origin stops waiting.
+    async fn outcome(delegate: Delegate) -> (bool, u64) {
+        let us = Identity::from_seed("us".try_into().unwrap(), "1".into(), &[1; 32]);
+        let settings = Settings { network: Some(Arc::new(delegate)), ..Settings::default() };
+        let (transport, began) = (Transport::new(us.into(), settings).unwrap(), Instant::now());
+        let line = Line::open(transport, room_id!("!room:us"), server_name!("delegate"));
+        let report = line.send(&Payload::default(), Task::PushTo(Vec::new())).await;
+        (report.is_ok(), began.elapsed().as_secs())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_delegate_is_waited_for_while_it_is_at_work_but_not_for_ever() {
+        let slow = Delegate(|ticket, elapsed| match elapsed.as_secs() {
+            ..20 => json!({ "reports": [], "under_way": [ticket] }),
+            _ => json!({ "reports": [{ "ticket": ticket, "taken_by": [] }] }),
+        });
+        assert_eq!(outcome(slow).await, (true, 20));
+        let silent = Delegate(|_, _| json!({ "reports": [] }));
+        assert_eq!(outcome(silent).await, (false, 12));
+        let endless = Delegate(|ticket, _| json!({ "reports": [], "under_way": [ticket] }));
+        assert_eq!(outcome(endless).await, (false, 49));
     }
 }

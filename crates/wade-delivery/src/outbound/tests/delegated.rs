@@ -10,8 +10,8 @@ use wade_rooms::OutboxIndex;
 use super::{FAILED, SECOND, Sent, Story, Taken, name, sent};
 use crate::outbound::{
     delegates::{Fate, Finding},
-    links::Contents,
-    load::{self, Share},
+    links::{Contents, Push},
+    load::{self, Priority, Share},
     machine::{Effect, Input},
     outbox::DelegateUse,
 };
@@ -53,13 +53,15 @@ impl Story {
 
     fn is_given(&mut self, peer: &str) -> impl Future<Output = Vec<bool>> + use<> {
         let payload = [(EventHash([0; 32]), RawValue::NULL.to_owned())].into();
-        let (shares, taken) = load::divide(payload, vec![name(peer)], self.now);
+        let (shares, taken) = load::divide(payload, Priority::Usual, vec![name(peer)], self.now);
         self.machine.handle(self.now, Input::Carry(shares));
         taken
     }
 
     fn carried(&mut self) -> Vec<Share> {
-        let Some(Effect::Send(_, Contents::Carried(shares), _)) = self.others.pop() else {
+        let Some(Effect::Send(Push { contents: Contents::Carried(shares), .. })) =
+            self.others.pop()
+        else {
             panic!()
         };
         shares
