@@ -196,6 +196,9 @@ Now only what came by no stream counts. The killing itself cost nothing: 99% of 
 that all fetch it together. One member could so have every server open ten TLS connections a second to any host. Now a
 room allows 16 such names in ten minutes.
 
+**A link stopped reading while it fetched a key.** A chunk has some 15 events and a key takes three round trips, so a cold server's streams carried about 60 events a second. In a trial with `light-2400`, messages were
+visible everywhere after 24 s at p99, and after 1.7 s once a link read on meanwhile. It now reads up to 384 KiB ahead, and all of that shares the next wait. With that `light-1000` had 1.7 s at p99 from a cold start, where the trial had 8.9 s before.
+
 ## Whether it still stands
 
 It works, and it is dear: each server sends about 4.5 kB for each event, which at peak is 3.5 TB a month. The tree still

@@ -19,12 +19,13 @@ use self::gauge::{Gauge, Round, SLOWEST};
 /// For whole states: two thirds of a small server's link, and more than a small server can check and store.
 const BYTES_PER_SECOND: u32 = 8_000_000;
 
-/// The most of a slower link that whole states get, and what they keep while pushes wait.
-const MOST_FOR_STATES: f64 = 0.8;
+/// Whole states leave a little of a slower link free. Pushes that wait take that, and so gain on them.
+const MOST_FOR_STATES: f64 = 0.9;
+/// The parts of the link that each keeps, however much else there is to send.
 const LEAST_FOR_STATES: f64 = 0.2;
 const LEAST_FOR_PUSHES: f64 = 0.25;
 
-/// Other traffic puts what is paced off by no more than this, so that never comes to a halt.
+/// Beyond that, other traffic puts what is paced off by no more than this.
 const LONGEST_WAY_MADE: Duration = Duration::from_millis(300);
 
 /// A queue that is longer than this is left to drain by itself.
@@ -62,10 +63,10 @@ struct Books {
     sent: u64,
     states: Account,
     pushes: Account,
-    /// When the pushes so far would have gone, had they only their least share.
+    /// When the bookings so far would have gone, had each kind only its least part.
+    share_of_states: Instant,
     share_of_pushes: Instant,
-    /// Until when a push, and anything at all, has last had to wait for the link.
-    push_held_until: Instant,
+    /// Until when something has last had to wait for the link.
     held_until: Instant,
     /// When the slowest link would have carried what was booked.
     busy_until: Instant,
@@ -87,8 +88,8 @@ impl Uplink {
             sent: 0,
             states: Account { free: now, booked: 0 },
             pushes: Account { free: now, booked: 0 },
+            share_of_states: now,
             share_of_pushes: now,
-            push_held_until: now,
             held_until: now,
             busy_until: now,
             last_round: now,
@@ -107,8 +108,11 @@ impl Uplink {
     /// How long to wait before sending `bytes` of a whole state.
     pub fn book(&self, bytes: usize) -> Duration {
         let (now, mut books) = self.books_for(bytes);
-        let rate = books.rate_for_states(now);
+        let rate = books.rate_for_states();
         let wait = books.states.book(now, bytes, rate);
+        let least = LEAST_FOR_STATES * books.gauge.bytes_per_second();
+        let share = books.share_of_states.max(now + wait) + time_for(bytes, least);
+        books.share_of_states = share.min(books.states.free + LONGEST_WAY_MADE);
         if !wait.is_zero() && rate < BYTES_PER_SECOND.into() {
             books.held_until = books.held_until.max(now + wait);
         }
@@ -124,7 +128,6 @@ impl Uplink {
         books.share_of_pushes = share.min(books.pushes.free);
         let wait = books.share_of_pushes - (now + BURST);
         if !wait.is_zero() {
-            books.push_held_until = now + wait + BURST;
             books.held_until = books.held_until.max(now + wait);
         }
         wait
@@ -150,11 +153,11 @@ impl Uplink {
     pub fn note(&self, bytes: usize) {
         let (now, mut books) = (Instant::now(), self.0.books.lock());
         books.sent += bytes.min(LONGEST_IN_ONE_GO) as u64;
-        let (rate, rate_for_states) = (books.gauge.bytes_per_second(), books.rate_for_states(now));
-        books.pushes.note(now, bytes, rate);
-        if now >= books.push_held_until {
-            books.states.note(now, bytes, rate_for_states);
-        }
+        let (rate, rate_for_states) = (books.gauge.bytes_per_second(), books.rate_for_states());
+        let latest = now + LONGEST_WAY_MADE;
+        books.pushes.note(now, bytes, rate, latest);
+        let latest = latest.max(books.share_of_states);
+        books.states.note(now, bytes, rate_for_states, latest);
     }
 
     /// Whether enough is being sent for the link's rate to matter.
@@ -201,9 +204,8 @@ impl Uplink {
 }
 
 impl Books {
-    fn rate_for_states(&self, now: Instant) -> f64 {
-        let share = if now < self.push_held_until { LEAST_FOR_STATES } else { MOST_FOR_STATES };
-        f64::min(BYTES_PER_SECOND.into(), share * self.gauge.bytes_per_second())
+    fn rate_for_states(&self) -> f64 {
+        (MOST_FOR_STATES * self.gauge.bytes_per_second()).min(BYTES_PER_SECOND.into())
     }
 
     fn is_busy(&self, now: Instant) -> bool {
@@ -221,8 +223,9 @@ impl Account {
         wait
     }
 
-    fn note(&mut self, now: Instant, bytes: usize, rate: f64) {
-        let most = LONGEST_WAY_MADE.saturating_sub(self.backlog(now, rate));
+    /// Bytes that were not booked put the next booking off, until `latest` at most.
+    fn note(&mut self, now: Instant, bytes: usize, rate: f64, latest: Instant) {
+        let most = (latest - now).saturating_sub(self.backlog(now, rate));
         let unbooked = bytes.saturating_sub(self.booked);
         self.booked -= bytes - unbooked;
         self.free += time_for(unbooked, rate).min(most);

@@ -90,7 +90,7 @@ impl Line {
 
 #[tokio::test(start_paused = true)]
 async fn pushes_fill_a_slow_link_and_leave_its_queue_short() {
-    let (rate, queue) = Line::new(2_250_000, |_, _, _| Duration::ZERO).push_for(30).await;
+    let (rate, queue) = Line::new(2_250_000, |_, _, _| Duration::ZERO).push_for(60).await;
     assert!(rate > 1_800_000 && queue < Duration::from_millis(400), "{rate} B/s behind {queue:?}");
 }
 

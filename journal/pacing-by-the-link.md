@@ -1,0 +1,63 @@
+# A server sends no faster than its link has been seen to carry
+
+## The problem
+
+In `home-lines` two residents on 18 Mbit/s bring 1.1 messages a second to 2,400 plain peers. That is 1.5 MB/s each, of 2.25, before any overhead.
+Pushes were paced by cores, at up to 13 MB/s, so the uplink's queue grew to 3 and then 10 s. Requests to delegates timed out in it, the origins pushed everything again, and each resident
+connected to every peer. A join took 11 to 36 s, and a resident was killed for its memory.
+
+A trial that was told the rate joined in 1.1 s. Nobody will set a rate, so it has to be measured.
+
+## What to measure
+
+| | |
+|---|---|
+| The kernel's figures for each socket (not built) | They are those of the way to the nearest proxy, and no socket knows what the other thousand send. |
+| How late transactions are answered (not built) | A peer answers once it has the sender's key. If a newcomer on a slow line has to give that to 2,400 peers, their answers come ever later, in order, at a steady rate. That is just how a queue of our own looks. |
+| **Probes that cost the peer nothing** | While much is sent, four peers are asked for `/version`, on connections that are kept for it. A round ends with the second answer, so neither one near peer nor two slow ones decide it. |
+
+A link is first in, first out. So an answer proves that all that was sent before the probe has left. The bytes between two rounds, over the time between them and the later one's delay,
+are a rate that the link has certainly carried, whatever else made the probe late. The first such figure in `home-lines` was 2.26 MB/s, for a link of 2.25.
+
+- Until a round is 80 ms late there is no pace at all, so a fast link is never held back.
+- After a late round the pace is nine tenths of the most that was carried in the last ten seconds. So a delay of another cause takes a tenth at most from what we have been doing.
+- If the delay goes on growing, the queue is ours. Pushes then pause until it should have drained, and the pace follows what was carried since the last round.
+- While rounds are prompt and something waits, the pace exceeds what was carried by 2%, and by up to 30% as that goes well.
+- A server on one core runs its own tasks up to 150 ms late. The prober watches its own timer, and takes that off.
+
+## What each step gained
+
+`home-lines`, seed 1, one run each, on eight cores of a machine with a load of 50 to 150. "Heard" is the lab's figure, for one peer drawn at random. The next column is the last of all 2,398, from the join's beginning.
+
+| seconds | joins | heard | by all | full state | copies of an event | a resident's private MiB |
+|---|---|---|---|---|---|---|
+| before | 11.3 | 13.3 | | 202 | | 439, and killed |
+| 1. probes and a pace; delegates say what is under way | 11.6 | 24.5 | | 97 | | 408 |
+| 2. a pause drains the queue; callers' handshakes are paced; newcomers first | 3.4 | 8.8 | | 135 | | 355 |
+| 3. the pace is tied to what was carried; a delegate's timeout follows its answers | 1.5 | 5.3 | 20.2 | 164 | 1.23 | 279 |
+| 4. a load does not age while the link is full | 1.7 | 3.5 | 11.6 | 123 | 1.001 | 222 |
+| 5. a newcomer's events overtake a backlog (`881a0080`) | 1.9 | 2.9 | 5.9 | 148 | 1.002 | 237 |
+| 6. whole states get all that is left, and do not switch between two rates | 1.3 | 5.0 | 6.3 | 77 | 1.06 | 258 |
+
+The steps were not measured apart from each other.
+
+## What failed
+
+- **A right rate is not enough** (1). It measured the link to within 1%, and the queue stayed at 4 to 5 s: a tenth to spare drains that in a minute, and within ten seconds the long round trip counted as the way's own.
+  It also compared only rounds between which it had been busy all the time. Pushes come in bursts, so it learned nothing for nine seconds.
+- **Doubling the step while rounds are prompt** (2) reached 17 MB/s on that link within a second. Rounds stay prompt while the pause after a cut lasts, whatever the pace is.
+- **The rate between two neighbouring rounds** was up to 40% too high, since a round that is late by chance shortens the time. Long bodies gave 6 MB/s, since TCP holds them back and a probe passes them. Only their first 128 KiB count now.
+- **Waiting for two late rounds** before any cut. Rounds follow each other, so with a sender that is twenty times too fast each is twenty times as long as the last.
+- **More time for a load only when one of its own peers has its turn** (3). By our reading, a load for a few peers at the end of the queue then ran out with none served. Its origin took the delegate for cut off, and pushed to all 2,400 itself.
+- **Letting a join overtake only what follows its parents** (4). A template cites the resident's own latest message, so the whole backlog went first: ten events for each peer.
+- **Two rates for whole states** (4 and 5): four fifths of the link, and one fifth while a push waited. Short bursts of pushes set off the low one, and in `storm-small` the last full state came after 18.3, 21.2 and 19.4 s, against 17.1, 18.3 and 16.6 before.
+  With all that is left (6) it took 17.2 s for the 18.3. But pushes and states then each keep what they have, so on the home line states took two fifths, and messages waited a minute.
+
+## What stands in the way
+
+- The residents' messages alone fill two thirds of their links, and the resync takes a fifth. So while the resync lasts a message needs 20 to 45 s to reach the last peer. Ten parents are 470 of an event's 1,100 bytes. Citing three was not tried, since it widens the graph.
+- Delegates get equal shares whatever their links, and the resident that serves the state gets no less.
+- A peer that is pushed a join ahead of a backlog lacks some of its ancestors. Synapse has asked for those when another server built on them. The lab's stand-ins never ask, so that cost is not in these figures.
+- Peers that are all short of processors at once, as on one overloaded machine, pass for a slow link.
+- In a model, a link that suddenly falls to a third takes up to 40 s to get its queue short again.
+- A delegate that falsely says that it is at work holds a share for 49 s, where a silent one does for 12.
