@@ -22,7 +22,7 @@ use sha2::{Digest, Sha256};
 
 use self::subject::Subject;
 use crate::{
-    Event, EventIndex, Graph, Lookup, Pdu, RoomState, RoomVersion, Slot,
+    Event, EventHash, EventIndex, Graph, Lookup, Pdu, RoomState, RoomVersion, Slot,
     escaping::unescape,
     event::{receipt::MAX_NAME, restated},
 };
@@ -103,6 +103,18 @@ impl AuthEvents {
         self.check(version, pdu)
     }
 
+    /// Whether their verdict on `own`, a user's own join or leave that nobody has authorized, is also that on any
+    /// other user's whose `earlier` member event has the same membership.
+    ///
+    /// The rules look at who the user is only to let a room's creator in first, and to keep other servers out of a
+    /// closed room.
+    pub fn treat_users_alike(&self, own: &Pdu, earlier: Option<EventHash>) -> bool {
+        let Some(create) = self.find(&TimelineEventType::RoomCreate, "") else { return false };
+        self.iter().all(|it| it.state_key() == Some("") || Some(it.hash()) == earlier)
+            && !own.prev_events().iter().any(|parent| parent == create.id())
+            && !own_rules::is_closed(create)
+    }
+
     /// The rules that depend on state, with these events as the state.
     ///
     /// Synapse, and any server that joins later, goes by redacted power levels as they are now. We
@@ -145,6 +157,24 @@ impl AuthEvents {
             .map_err(Unauthorized)
     }
 
+    /// If `join` cites these, and may have lost its authorizer to a redaction: who that would be.
+    /// Anybody can cite a member, so this proves nothing.
+    pub fn stripped_authorizer(&self, version: RoomVersion, join: &Pdu) -> Option<&str> {
+        if !join.is_join_that_can_lose_its_authorizer(version) || !join.lacks_content() {
+            return None;
+        }
+        let is_another = |it: &&Arc<Event>| it.membership().is_some() && it.slot() != join.slot();
+        self.iter().find(is_another)?.state_key()
+    }
+
+    /// `pdu`, which cites these, as it counts once a witness has vouched for what a redaction has stripped.
+    pub fn vouched_form_of(&self, version: RoomVersion, pdu: &Pdu) -> Pdu {
+        match self.stripped_authorizer(version, pdu) {
+            Some(authorizer) => pdu.authorized_by(authorizer),
+            None => pdu.vouched_for(),
+        }
+    }
+
     pub(crate) fn find(&self, kind: &TimelineEventType, state_key: &str) -> Option<&Arc<Event>> {
         self.iter().find(|event| event.kind() == kind && event.state_key() == Some(state_key))
     }
@@ -156,9 +186,9 @@ impl FromIterator<Arc<Event>> for AuthEvents {
     }
 }
 
-/// Equal for messages that check 4 cannot tell apart, as most of one sender's are.
+/// Equal for events that check 4 cannot tell apart, as most of one sender's messages are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Standpoint([u8; 32]);
+pub struct Standpoint(pub(crate) [u8; 32]);
 
 impl Pdu {
     /// `None` unless it is a message, of whose content the rules read nothing.
@@ -180,8 +210,8 @@ impl Pdu {
 
     /// The parts of the state that decide whether this event is allowed.
     pub fn auth_slots(&self, version: RoomVersion) -> Result<Vec<Slot>, Unauthorized> {
-        let mut slots =
-            slots_for(version, self.kind(), self.sender(), self.state_key(), self.content())?;
+        let content = self.content_for_the_rules();
+        let mut slots = slots_for(version, self.kind(), self.sender(), self.state_key(), content)?;
         if self.sender() != self.stated_sender() {
             // The state has the sender under its own name, which may also be the target's.
             let own = Slot::new("m.room.member", self.stated_sender());

@@ -38,6 +38,7 @@ mod expiry;
 mod fair_list;
 mod full_state;
 mod guesses;
+mod history_end;
 mod horizon;
 mod import;
 mod in_flight;
@@ -74,8 +75,8 @@ mod view;
 mod writer;
 
 pub use wade_store::rooms::{
-    ClientTransaction, Display, HistoryIndex, LogIndex, Mark, MembershipRecord, OutboxIndex,
-    Outside, PackedEvent, StateBefore,
+    ClientTransaction, Display, HistoryIndex, KnownHashes, LogIndex, Mark, MembershipRecord,
+    OutboxIndex, Outside, PackedEvent, StateBefore,
 };
 
 #[cfg(all(fuzzing, not(test)))]
@@ -96,6 +97,7 @@ pub use self::{
     error::{Error, PolicyRefusal, Result},
     expiry::Sweep,
     guesses::Guesses,
+    history_end::HistoryEnd,
     horizon::Horizon,
     import::{Import, Imported},
     interim::Interim,
@@ -118,6 +120,7 @@ pub use self::{
         Absence, Access, CommonDescendant, Cut, Disclosed, Excerpt, GapReach, HeadStatus,
         HistoryPage, HistorySince, Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp,
         Missed, Order, Outgoing, Scroll, Shown, StateAccess, StateIds, SynapseScroll, View,
-        WalkBack, precheck::Precheck,
+        WalkBack,
+        precheck::{AllowedStandpoints, Precheck},
     },
 };

@@ -23,6 +23,7 @@ pub(crate) struct Notifier {
     pub(crate) join_confirmations: DirtyRooms,
     pub(crate) rejoins: DirtyRooms,
     pub(crate) stripped_state: DirtyRooms,
+    pub(crate) expired_branches: DirtyRooms,
     pub(crate) sticky_events: DirtyRooms,
 }
 
@@ -33,6 +34,10 @@ impl Notifier {
         self.by_server.follow(room, before.map_or(&nobody, |b| &b.destinations), &now.destinations);
         // No worker can find a room until it is established, so what was reported until then is lost.
         let before = before.filter(|before| before.is_established() == now.is_established());
+        if before.is_some_and(|before| !before.why_interim().eq(now.why_interim())) {
+            let reasons = Vec::from_iter(now.why_interim());
+            tracing::debug!(%room, ?reasons, "the reasons to flag its state as interim have changed");
+        }
         // A change of state may have changed the ACL.
         let may_reach_others = before.is_none_or(|before| {
             before.state != now.state
@@ -73,6 +78,11 @@ impl Notifier {
         }
         if !now.stripped.is_empty() && before.is_none_or(|before| before.stripped.is_empty()) {
             self.stripped_state.mark(room);
+        }
+        if !now.expired_branches.is_empty()
+            && before.is_none_or(|it| it.expired_branches.is_empty())
+        {
+            self.expired_branches.mark(room);
         }
         if now.catching_up.is_some() && before.is_none_or(|before| before.catching_up.is_none()) {
             self.catch_ups.mark(room);

@@ -6,9 +6,11 @@
 use std::{collections::HashMap, io, vec};
 
 use ruma::RoomId;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use serde_json::value::RawValue;
-use wade_graph::{EventHash, MAX_PDU_BYTES, PackedPdu, RoomVersion, Unverified};
+use wade_graph::{
+    EventHash, Listed, MAX_PDU_BYTES, OwnMembership, PackedPdu, RoomVersion, Unverified,
+};
 use wade_keys::verify::parse;
 
 use super::chunk::{Events, MAX_JSON_BYTES};
@@ -23,6 +25,7 @@ struct Record<'a> {
     /// How far back each is among the IDs so far, or 0 for the next of the spelt ones.
     auth: Vec<u32>,
     parents: Vec<u32>,
+    #[serde(serialize_with = "all_at_once")]
     rest: &'a [u8],
 }
 
@@ -30,11 +33,17 @@ struct Record<'a> {
 pub(super) struct Records<'a> {
     /// Apart from the rest, since they would only spoil its compression.
     spelt: Vec<EventHash>,
+    #[serde(serialize_with = "all_at_once")]
     compressed: &'a [u8],
 }
 
+/// serde would write the same bytes one by one.
+fn all_at_once<S: Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
+    to.serialize_bytes(bytes)
+}
+
 pub(super) fn write(events: &Events, out: Vec<u8>) -> io::Result<Vec<u8>> {
-    let (mut places, mut count) = (HashMap::<_, u32>::new(), 0);
+    let (mut places, mut count) = (HashMap::<_, u32>::with_capacity(3 * events.len()), 0);
     let (mut spelt, mut records) = (Vec::new(), Vec::new());
     for (listing, event) in events {
         let PackedPdu { auth, parents, rest } = &event.pdu;
@@ -58,6 +67,31 @@ pub(super) fn write(events: &Events, out: Vec<u8>) -> io::Result<Vec<u8>> {
     postcard::to_extend(&Records { spelt, compressed }, out).map_err(io::Error::other)
 }
 
+/// An event of a chunk.
+pub enum Read {
+    Own(OwnMembership),
+    Parsed(Parsed),
+}
+
+/// An event, with its packing unless we hold the event in another spelling than that gives.
+pub(crate) type Parsed = (Unverified, Option<PackedPdu>);
+
+impl Read {
+    pub fn listed(&self) -> Option<Listed> {
+        match self {
+            Self::Own(own) => Some(own.listed()),
+            Self::Parsed((event, _)) => event.listed(),
+        }
+    }
+}
+
+pub(crate) fn unpack(version: RoomVersion, room: &RoomId, packed: PackedPdu) -> Option<Parsed> {
+    let json = RawValue::from_string(packed.unpack(room)?).ok()?;
+    let event = parse(version, room, &json).ok()?;
+    let packed = (event.json().get() == json.get()).then_some(packed);
+    Some((event, packed))
+}
+
 /// A parsed event takes twenty times the memory of its record, so they are read a few at a time.
 pub struct Reader {
     records: Vec<u8>,
@@ -77,14 +111,8 @@ impl Reader {
         self.at < self.records.len()
     }
 
-    /// The next event, with its packing unless we hold the event in another spelling than that gives.
-    ///
     /// `None` if anything is amiss, since a state source holds nothing but well-formed events.
-    pub fn next(
-        &mut self,
-        version: RoomVersion,
-        room: &RoomId,
-    ) -> Option<(Listing, Unverified, Option<PackedPdu>)> {
+    pub fn next(&mut self, version: RoomVersion, room: &RoomId) -> Option<(Listing, Read)> {
         let (Record { listing, auth, parents, rest }, after) =
             postcard::take_from_bytes(&self.records[self.at..]).ok()?;
         self.at = self.records.len() - after.len();
@@ -98,12 +126,15 @@ impl Reader {
         let auth = auth.into_iter().map(&mut id).collect::<Option<_>>()?;
         let parents = parents.into_iter().map(&mut id).collect::<Option<_>>()?;
         let packed = PackedPdu { auth, parents, rest: rest.to_vec() };
-        let json = packed.unpack(room)?;
-        self.json_bytes = Some(self.json_bytes + json.len()).filter(|&n| n <= MAX_JSON_BYTES)?;
-        let json = RawValue::from_string(json).ok()?;
-        let event = parse(version, room, &json).ok()?;
-        let packed = (event.json().get() == json.get()).then_some(packed);
-        self.ids.push(event.hash());
-        Some((listing, event, packed))
+        let (hash, bytes, event) = match OwnMembership::read(version, room, packed) {
+            Ok(own) => (own.listed().hash, own.size(), Read::Own(own)),
+            Err(packed) => {
+                let (event, packed) = unpack(version, room, packed)?;
+                (event.hash(), event.json().get().len(), Read::Parsed((event, packed)))
+            }
+        };
+        self.json_bytes = Some(self.json_bytes + bytes).filter(|&n| n <= MAX_JSON_BYTES)?;
+        self.ids.push(hash);
+        Some((listing, event))
     }
 }

@@ -25,7 +25,10 @@ use super::{
 };
 use crate::{
     Error, Result,
-    cache::{LATE_AUTH_FIELD, ReadCache, stripped_field, stripped_in_absence_field, vouched_field},
+    cache::{
+        LATE_AUTH_FIELD, ReadCache, authorizer_field, stripped_field, stripped_in_absence_field,
+        vouched_field,
+    },
     prechecked::AllowedMember,
 };
 
@@ -313,6 +316,17 @@ impl WriteBuffer {
         self.mark_event(levels, |it| it.pdu = it.vouched_for())
     }
 
+    /// The rules read a redacted copy of `join` as if it named `authorizer`, from when it is next loaded.
+    pub(super) fn note_authorizer(&mut self, join: EventIndex, authorizer: &str) {
+        self.batch.set_room_field(self.cache.number, &authorizer_field(join), &authorizer);
+    }
+
+    pub(super) fn vouch_for_authorizer(&mut self, join: &Event, authorizer: &str) -> Result<()> {
+        self.note_authorizer(join.index, authorizer);
+        let vouched = Event::new(join.index, join.authorized_by(authorizer), join.auth.clone());
+        self.mark_event(join, |it| *it = vouched)
+    }
+
     fn mark_event(&mut self, event: &Event, mark: impl FnOnce(&mut Event)) -> Result<()> {
         let body = self.find_copy(event.id())?.map_or(Body::Intact, |(_, body)| body);
         let mut event = event.clone();
@@ -390,7 +404,7 @@ impl WriteBuffer {
         self.outside.save(&self.cache, &mut self.batch);
         let (room, mut batch) = (self.cache.number, std::mem::take(&mut self.batch));
         let mut draft = std::mem::take(&mut self.draft);
-        draft.auth_edges.iter().for_each(|&(cited, citer)| batch.add_auth_edge(room, cited, citer));
+        batch.add_auth_edges(room, &draft.auth_edges);
         draft.nodes.iter().for_each(|(&id, node)| batch.add_state_node(room, id, node));
         draft.metas.iter().for_each(|(&at, meta)| batch.set_event_meta(room, at, meta));
         draft.log.values().for_each(|row| batch.set_log_row(room, row));

@@ -3,7 +3,7 @@
 use ruma::OwnedEventId;
 use serde::{Deserialize, Serialize};
 use wade_graph::Graph;
-use wade_store::rooms::{Display, LogIndex};
+use wade_store::rooms::{Display, HistoryIndex, LogIndex};
 
 use super::history::MOST_UNASKED;
 use crate::{Result, engine::Engine};
@@ -119,10 +119,17 @@ impl Engine {
                 && row.display != Display::Hidden
                 && row.log_index > LogIndex::start_of(oldest.participation())
                 && let event = self.buffer.event(index)?
-                && event.depth() < reached
                 && self.log.join_boundary().is_after(&event)
             {
-                older.push((event, row.log_index));
+                let is_older = event.depth() < reached;
+                match self.first_screen_above(&event)? {
+                    // Its ancestors go with it, since none of them is on that screen either.
+                    Some(screen) => {
+                        let anchor = if is_older { oldest } else { screen };
+                        self.history_order.put_before(&event, HistoryIndex::of(anchor));
+                    }
+                    None => older.extend(is_older.then_some((event, row.log_index))),
+                }
             }
         }
         older.sort_by_key(|(event, _)| event.depth());
