@@ -38,8 +38,11 @@ are a rate that the link has certainly carried, whatever else made the probe lat
 | 4. a load does not age while the link is full | 1.7 | 3.5 | 11.6 | 123 | 1.001 | 222 |
 | 5. a newcomer's events overtake a backlog (`881a0080`) | 1.9 | 2.9 | 5.9 | 148 | 1.002 | 237 |
 | 6. whole states get all that is left, and do not switch between two rates | 1.3 | 5.0 | 6.3 | 77 | 1.06 | 258 |
+| 7. the same, of nine tenths of the link | 2.0 | 2.9 | 11.8 | 106 | 1.08 | 246 |
 
-The steps were not measured apart from each other.
+The steps were not measured apart from each other. In the last three, nine peers in ten had heard after 4.6 to 5.9 s. The first screen took 8 to 15 s from step 3 on, before it came with the join.
+
+`storm-small`, on 25 Mbit/s, is as it was. With seed 2 the worst newcomer was heard after 1.34 s for 1.49, and had full state after 18.0 s for 18.3.
 
 ## What failed
 
@@ -51,11 +54,11 @@ The steps were not measured apart from each other.
 - **More time for a load only when one of its own peers has its turn** (3). By our reading, a load for a few peers at the end of the queue then ran out with none served. Its origin took the delegate for cut off, and pushed to all 2,400 itself.
 - **Letting a join overtake only what follows its parents** (4). A template cites the resident's own latest message, so the whole backlog went first: ten events for each peer.
 - **Two rates for whole states** (4 and 5): four fifths of the link, and one fifth while a push waited. Short bursts of pushes set off the low one, and in `storm-small` the last full state came after 18.3, 21.2 and 19.4 s, against 17.1, 18.3 and 16.6 before.
-  With all that is left (6) it took 17.2 s for the 18.3. But pushes and states then each keep what they have, so on the home line states took two fifths, and messages waited a minute.
+  With all that is left (6) it took 17.2 s for the 18.3. But pushes and states then each keep what they have, so on the home line states took two fifths, and messages waited a minute. Step 7 lies between the two.
 
 ## What stands in the way
 
-- The residents' messages alone fill two thirds of their links, and the resync takes a fifth. So while the resync lasts a message needs 20 to 45 s to reach the last peer. Ten parents are 470 of an event's 1,100 bytes. Citing three was not tried, since it widens the graph.
+- The residents' messages alone fill two thirds of their links, and the resync takes a fifth. So while the resync lasts a message needs 10 s to reach half of the peers, and 45 s and more to reach the last. Loads then run out, which makes the 8% of copies. Ten parents are 470 of an event's 1,100 bytes. Citing three was not tried, since it widens the graph.
 - Delegates get equal shares whatever their links, and the resident that serves the state gets no less.
 - A peer that is pushed a join ahead of a backlog lacks some of its ancestors. Synapse has asked for those when another server built on them. The lab's stand-ins never ask, so that cost is not in these figures.
 - Peers that are all short of processors at once, as on one overloaded machine, pass for a slow link.
