@@ -37,21 +37,23 @@ The last two seeds were recorded under both stories, so each was played under bo
 |---|---|---|
 | `partitions` 98011, on one core | A newcomer verified nothing for over ten minutes, with all threads idle. A transaction of one event, which is checked inline, got 200, and one of 50 hung. A scroll leaves its other requests unpolled while it uses the first answer. A fair semaphore hands such a future the next permit, and one core has only two. | Mended: `a_caller_that_is_left_unpolled_keeps_no_thread_from_the_next`. |
 | `keyless` 110001 | Two servers of nine kept a wrong state, unflagged, since [a rejection behind a lost parent outlived a rejoin](bugs/a-rejection-behind-a-lost-parent-outlived-a-rejoin.md). | Mended. |
-| `keyless` 110002, 110102, 110105 | A banned user read 147 messages, and a banned server was pushed ours. | It was listed. See [attested changes](attested-changes.md). |
+| `keyless` 110002, 110102, 110105 | A banned user read 147 messages, and a banned server was pushed ours. | [Mended](attested-changes.md), but for the next row. |
+| `keyless` 110302, 110304, at `d26e8b04` | In the first, the ban kept its user out for 48 s. When the key came it counted, and 0.3 s later an interim state had the user joined again for 1.2 s. A scroll then gave them 80 messages. They had also read three in the first two seconds. In the second, a scroll gave seven just after the key came. | Open. |
 | `partitions` 98011, on one core | An author's redaction crossed their ban. It was applied under partial state, and withdrawn at full state as having evaded the ban. So the text came back for good, on that server alone. | Open. |
 | `outsiders` 110105, `clubs` 110103 | A first scroll had member events before their ancestors. In the first, our last user had left, so peers refused the absence. The ancestors had come as news. By reading, the pass that sorts such history goes only over the gap's own rows. | Open. |
 | `lost-disks` 110103 | Two users joined at once through different residents. One got 403 for a join that was accepted and stayed. | Open. |
 | `partitions` 98011, `keyless` 110002, `liars` 110101 | A client of sliding sync never got 3 to 13 messages. In the first they had soft-failed and were shown 23 s later. It has no token at which to stop filling a gap, so it stops at a page that it knows, and they lay behind that. | Open. |
 | `everything` 110101 | A server joined after the founder's death, with no notary. Its history lacked 12 messages and had 24 pairs out of order, beside events of the dead server's that it could not use. | Open. |
 | `rewinds` 110103 | Three messages came redacted during a ban, and stayed so after the rejoin, though history was `shared`. Not traced in the code. | Open. |
-| `screens` 110103 | A scroll a second after a rejoin skipped three messages from that user's absence, and a later one had them. Not traced. | Open. |
+| `screens` 110103, 110202 | A scroll just after a user's join to a room that their server had been in skipped three messages, and a later one had them. Not traced. | Open. |
 | `screens` 110104 | A user seemed out when the room turned full, and their client was never told that it had. | Open. |
-| `page-comes`, seven runs | Just after a rejoin a page gets the 503 for [an unfetched absence](reading-across-an-absence.md), at times at once. Only a single event and a search wait for it. | Open. |
-| `returns` 110201, 110202 | A user who was banned in a long gap of an open room read 4 and 20 pushed messages. In the first, that was 2 s before [the witness was read](../docs/rulings.md), and in the second their server was plain. | It is the price of reading at once. |
+| `page-comes`, about one run in six | Just after a rejoin a page gets the 503 for [an unfetched absence](reading-across-an-absence.md), at times at once. Only a single event and a search wait for it. | Open. |
+| `returns` 110201, 110202 | A user who was banned in a long gap of an open room read 4 and 20 pushed messages. In the first, that was 2 s before the witness was first read, and in the second their server was plain. | It is the price of reading at once. |
 
 ## What the audit did wrong
 
 - `may-read` took a join that came back in resolution to count only once an event cited both branches. A server resolves its heads sooner (`screens` 110101). The join must still come back in the end.
+- `sync-forwards` allows for an old join that comes back in resolution, but not if the slot was emptied in between (`upgrades` 110301). Synapse's code gives the same state. The check is unchanged.
 - Two drafts of stories made a join cross the closing of its room, and lose as it must (`members-stay`).
 - The draft of `screen-whole` did not allow for messages that a closed room withholds and a later sync gives.
 - A patience of 180 s is too short for `held` on a server without extensions, which refuses its blank copies to everybody for five minutes. With 340 s it was still short once (`screens` 110201).
@@ -60,8 +62,8 @@ The self-test then caught 60 of 60. It was not run after the last change to `scr
 
 ## Every run
 
-The seeds were fixed before they were played, and only the old ones were played twice. The machine had 32 cores and a load of 12 to 210, so the runs say little about waits. A ¹ marks a run on one core.
-Verdicts are those that the audit gave at the time. Of 60 runs, 22 kept every promise, 8 broke only a wait, and 30 broke more.
+The seeds were fixed before they were played, and only the old ones and `keyless` 110001 were played twice. The machine had 32 cores and a load of 12 to 370, so the runs say little about waits. A ¹ marks a run on one core.
+Verdicts are those that the audit gave at the time. Of 77 runs, 30 kept every promise, 8 broke only a wait, and 39 broke more.
 
 | build | seed | kept every promise | broke only a wait | broke more |
 |---|---|---|---|---|
@@ -81,10 +83,20 @@ Verdicts are those that the audit gave at the time. Of 60 runs, 22 kept every pr
 | `3025c267` | 110202 |  |  | `returns` (may-read) |
 | `3025c267` | 110203 | `returns` |  |  |
 | `3025c267` | 110204 | `returns` |  |  |
+| `8944d3fc` | 110201 |  |  | `upgrades` (join-let-in) |
+| `8944d3fc` | 110202 |  |  | `screens` (join-let-in, page-comes, screen-whole) |
+| `8944d3fc` | 110203 |  |  | `chains` (join-let-in) |
+| `9c4e973e` | 110202 |  |  | `upgrades` (join-let-in, page-comes) |
+| `d26e8b04` | 110001 |  |  | `keyless` (members-stay) |
+| `d26e8b04` | 110301 | `keyless`, `clubs`, `screens`, `crashes`, `joins`, `partitions`, `chains` |  | `upgrades` (page-comes, sync-forwards), `lost-disks` (page-comes) |
+| `d26e8b04` | 110302 |  |  | `keyless` (may-read) |
+| `d26e8b04` | 110304 |  |  | `keyless` (may-read) |
+| `d4c8aa0a` | 110301 | `floods` |  |  |
 
-`descends` was a first message after a rejoin, which is listed. `join-let-in` was the 404 or the 403 above, or a timeout on one core.
+`descends` was a first message after a rejoin, which is listed. `join-let-in` was the 404 or the 403 above, or a timeout on one core or at a load of over 180. `upgrades` began with `ad743d86`. `keyless` 110001 was the first draft both times.
 
 ## What stands in the way
 
+- `d26e8b04` lacks ruling 23, the bound on waiting sends, the referral of joins and pacing. Those were played only on their own branches, and not together. With the bound, `floods` met 2,537 refusals, and none of those messages was in the room.
 - No story limits a link's rate in earnest, so pacing was not judged from outside.
 - The deadlock needed as many unpolled futures as twice the cores, so no run on eight had shown it. Other semaphores may be held in the same way.
