@@ -197,7 +197,7 @@ that all fetch it together. One member could so have every server open ten TLS c
 room allows 16 such names in ten minutes.
 
 **A link stopped reading while it fetched a key.** A chunk has some 15 events and a key takes three round trips, so a cold server's streams carried about 60 events a second. In a trial with `light-2400`, messages were
-visible everywhere after 24 s at p99, and after 1.7 s once a link read on meanwhile. It now reads up to 384 KiB ahead, and all of that shares the next wait. With that `light-1000` had 1.7 s at p99 from a cold start, where the trial had 8.9 s before.
+visible everywhere after 24 s at p99, and after 1.7 s once a link read on meanwhile. It now reads up to 384 KiB ahead, and all of that shares the next wait. In `light-1000`, from a cold start, the p99 fell from 88 s to 1.7 s, and a delivery from 995 to 840 µs. Those are single runs on a busy machine, and the second also had [pacing](pacing-by-the-link.md).
 
 ## Whether it still stands
 
