@@ -6,6 +6,7 @@ Seventy servers of two cores each need more cores than one machine has, so each 
 
 1. At `ad743d86`, how do a newcomer's first seconds and its resync divide into computing, sending, disk and waiting, and why are the last ones last? Seed 99101.
 2. At `1ad068d4`, the first screen comes with the join, the state costs less and sending is paced. Does the same seed now keep `join`, and where does the time go? Then once more on a new seed, 99102.
+3. Those machines were of another kind, and newcomers took 100 MiB more. Is that the machines or the code? `ad743d86` runs on the same ones, with seed 99102.
 
 ## Method
 
