@@ -22,14 +22,15 @@ pub(crate) struct World {
     pub(crate) authority: Authority,
     recorder: Recorder,
     history: NamedTempFile,
-    /// Held so that no other test is given its port, which every server here uses on its own address.
-    port: TcpListener,
+    /// Held so that no other world is given its port, which every server here uses on its own address.
+    /// That is for good, since the servers stop listening only some time after they are dropped.
+    port: &'static TcpListener,
 }
 
 impl World {
     pub(crate) fn new(version: RoomVersionId) -> Self {
-        let port = TcpListener::bind("127.0.0.1:0").unwrap();
-        let servers = (1..=12).map(|n| name(address(&port, n))).collect();
+        let port = &*Box::leak(Box::new(TcpListener::bind("127.0.0.1:0").unwrap()));
+        let servers = (1..=12).map(|n| name(address(port, n))).collect();
         let spec = small_room(1, version, servers).graveyard();
         let calm = RoomSpec { history_messages: 150, recent_messages: 50, ..spec };
         let history = NamedTempFile::new().unwrap();
@@ -44,7 +45,7 @@ impl World {
 
     /// An address that none of the room's servers has.
     pub(crate) fn spare_address(&self) -> SocketAddr {
-        address(&self.port, 200)
+        address(self.port, 200)
     }
 
     pub(crate) fn servers(&self, fate: Fate) -> Vec<OwnedServerName> {
