@@ -3,11 +3,7 @@
 use std::{collections::BTreeMap, process::Command};
 
 /// Those of the usual seeds that meet an open bug on this build. Each must fail in just that way.
-const KNOWN_FAILURES: &[KnownFailure] = &[KnownFailure {
-    seed: 296,
-    words: "on a state that a peer had lied about",
-    issue: "In any room we give out the messages that our users' events follow",
-}];
+const KNOWN_FAILURES: &[KnownFailure] = &[];
 
 struct KnownFailure {
     seed: u64,
