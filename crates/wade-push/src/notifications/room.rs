@@ -44,8 +44,8 @@ pub(super) struct RoomProgress {
 }
 
 impl RoomProgress {
-    /// Goes on from `known`, unless a correction or a new join has made that untrue, the index
-    /// now has mentions that it lacked, or the members can now be counted.
+    /// Goes on from `known`, unless a correction or a new join, the user's or the server's, has made
+    /// that untrue, the index now has mentions that it lacked, or the members can now be counted.
     pub(super) fn resume(
         known: Option<Self>,
         view: &View,
@@ -54,6 +54,9 @@ impl RoomProgress {
     ) -> Result<Self> {
         let user = &*preferences.user_id;
         let (revision, position) = (view.status().revision, view.status().position);
+        // Rows are walked by number, and 2^40 numbers lie between two participations.
+        let known =
+            known.filter(|it| it.evaluated_until.participation() >= mark.log_end.participation());
         let mut known = known.map(|it| it.without_the_withdrawn(view, user)).transpose()?.flatten();
         if let Some(end) = known.as_ref().and_then(|known| known.unfiled_until)
             && mentions::filed_until(view, end)? >= end

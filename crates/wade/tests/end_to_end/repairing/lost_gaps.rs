@@ -5,6 +5,7 @@ use serde_json::json;
 use crate::{
     harness::{Gate, Puppet, Server, Speaks, User, World, escape, eventually},
     joining::{Pen, converge, pdu, public_room, push},
+    push::unread,
     security::attacker::invented_id,
 };
 
@@ -59,6 +60,39 @@ async fn we_join_again_once_the_witness_has_built_on_a_gap_that_nobody_serves() 
     let said = ada.say(&room, "Welcome back").await;
     tokio::join!(bob.sees(&room, &said), cy.sees(&room, &said));
     ada.sees(&room, &cy.say(&room, "Thanks").await).await;
+}
+
+/// One of the two joins again, and the other's member event stays as it was.
+#[tokio::test]
+async fn unread_messages_are_counted_from_our_new_join_for_a_user_who_stayed() {
+    let world = World::new();
+    let ((hub, gate), newcomer, author) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.wade(), Puppet::new(&world));
+    let ((ada, room), bob, cy) =
+        tokio::join!(public_room(&hub), newcomer.user("bob"), newcomer.user("cy"));
+    let pen = Pen::of(&author, &hub, &ada, &room).await;
+    for user in [&bob, &cy] {
+        // No index has this, so a sync would wait for a walk over the unused rows between two joins.
+        let keyword = json!({ "pattern": "*zq*", "actions": ["notify"] });
+        user.put("/pushrules/global/content/part", keyword).await.ok();
+        user.join(&room, hub.name()).await;
+    }
+    converge(&bob, &ada, &room).await;
+    let is_counted = async |text| {
+        let said = ada.say(&room, text).await;
+        for user in [&bob, &cy] {
+            user.sees(&room, &said).await;
+            assert_eq!(unread(user, &room).await, [1, 0]);
+        }
+        said
+    };
+    let last = is_counted("Hello").await;
+
+    lose_a_message(&author, &pen, &hub, &gate, &last).await;
+    ada.set_topic(&room, "Lathes").await;
+    converge(&bob, &ada, &room).await;
+
+    is_counted("Welcome back").await;
 }
 
 /// The witness's head then has a way back to our graph.
