@@ -53,6 +53,17 @@ With the next build two others of the usual 300 seeds failed alike. In both an o
   The seed then failed by another route, which stays: the message was an ancestor of one of our own. Synapse drops our event if we withhold those, and the room does not know which peers are plain.
 - **Seed 299.** A server rejoined, and sent its own message to one that it had itself banned 12 s before. The resident hid that ban. Removals that we saw before a rejoin are now attested until the witnesses are heard.
 
+## When the key comes
+
+In the audit's `keyless` 110302 a ban kept its user out for 48 s. Its key came, an interim state had the user joined again, and a scroll gave them 80 messages.
+We first thought that the attestation had ended too soon. It had not: the log shows the state unsteady throughout, and nothing is lifted then. The question for our own users had two holes, and each has a test that failed.
+
+- **It closed only the messages that were marked as withheld,** and only a live row gets that mark. The key brings the moderator's server's messages and all that waited for them. Those come late, or are rejected and then reinstated, so they had no mark.
+  The mark is there to spare what a sync was free to give. So now only a live row without it is spared.
+- **It went by our current state at the message's row,** which has the ban as soon as that arrives. The user's right to read goes by the state before the message, which has the ban only after re-authorization. If the ban lost in between, neither closed. Now both states are asked.
+
+The same runs gave two or three messages in the first two seconds. In 110302 they were shown early, before any witness had been asked about the ban. That is the price of an open room, and it stays.
+
 ## The price
 
 - A witness can keep us from giving messages to a server, by a ban in the name of a moderator who is dead and whose key we lack. Other members still deliver them. It ends when a moderator kicks or unbans that user, or bans the witness.

@@ -38,7 +38,7 @@ The last two seeds were recorded under both stories, so each was played under bo
 | `partitions` 98011, on one core | A newcomer verified nothing for over ten minutes, with all threads idle. A transaction of one event, which is checked inline, got 200, and one of 50 hung. A scroll leaves its other requests unpolled while it uses the first answer. A fair semaphore hands such a future the next permit, and one core has only two. | Mended: `a_caller_that_is_left_unpolled_keeps_no_thread_from_the_next`. |
 | `keyless` 110001 | Two servers of nine kept a wrong state, unflagged, since [a rejection behind a lost parent outlived a rejoin](bugs/a-rejection-behind-a-lost-parent-outlived-a-rejoin.md). | Mended. |
 | `keyless` 110002, 110102, 110105 | A banned user read 147 messages, and a banned server was pushed ours. | [Mended](attested-changes.md), but for the next row. |
-| `keyless` 110302, 110304, at `d26e8b04` | In the first, the ban kept its user out for 48 s. When the key came it counted, and 0.3 s later an interim state had the user joined again for 1.2 s. A scroll then gave them 80 messages. They had also read three in the first two seconds. In the second, a scroll gave seven just after the key came. | Open. |
+| `keyless` 110302, 110304, at `d26e8b04` | In the first, the ban kept its user out for 48 s. When the key came it counted, and 0.3 s later an interim state had the user joined again for 1.2 s. A scroll then gave them 80 messages. They had also read three in the first two seconds. In the second, a scroll gave seven just after the key came. | [Mended](attested-changes.md#when-the-key-comes), but for the messages that came before a witness was heard. |
 | `partitions` 98011, on one core | An author's redaction crossed their ban. It was applied under partial state, and withdrawn at full state as having evaded the ban. So the text came back for good, on that server alone. | Open. |
 | `outsiders` 110105, `clubs` 110103 | A first scroll had member events before their ancestors. In the first, our last user had left, so peers refused the absence. The ancestors had come as news. By reading, the pass that sorts such history goes only over the gap's own rows. | Open. |
 | `lost-disks` 110103 | Two users joined at once through different residents. One got 403 for a join that was accepted and stayed. | Open. |

@@ -11,7 +11,7 @@ use crate::{
         history_states::visibility,
         latecomers::{ADA, MALLORY, ada_joins, room},
         model::{FOUNDER, Model, draft, member, message, topic},
-        server::Server,
+        server::{Server, Urgency},
         visibility::{DEE, may_read},
     },
 };
@@ -39,6 +39,13 @@ fn pass(model: &mut Model, server: &mut Server, change: Draft) -> [OwnedEventId;
     server.engine.go_on_without(vec![(listed, Credence::Witnessed)]);
     server.run();
     [change, said]
+}
+
+/// As [`may_read`], for a user whose stay may have ended.
+fn reads(server: &Server, user: &str, id: &OwnedEventId) -> bool {
+    let (view, user) = (server.view(), user.try_into().unwrap());
+    let entry = view.log_entry(view.find(id).unwrap().unwrap().index).unwrap().unwrap();
+    view.user_may_see(user, view.joined_until(user).unwrap(), &entry).unwrap()
 }
 
 fn is_flagged(server: &Server) -> bool {
@@ -88,6 +95,62 @@ fn our_own_user_reads_nothing_past_a_keyless_ban() {
     let [_, said] = pass(&mut model, &mut server, member(MALLORY, DEE, "ban"));
 
     assert!(may_read(&server, ADA, &said) && !may_read(&server, DEE, &said));
+}
+
+#[test]
+fn a_keyless_ban_closes_the_messages_that_come_late_with_its_key() {
+    let (mut model, mut server) = with_eve();
+    server.send(&mut model, member(DEE, DEE, "join")).unwrap();
+    let before = server.send(&mut model, message(ADA, "Before")).unwrap();
+    let [ban, said] = pass(&mut model, &mut server, member(MALLORY, DEE, "ban"));
+    let late = ["One", "Two"].map(|body| {
+        let late = model.add(message(MALLORY, body));
+        let child = model.add(message(FOUNDER, "Indeed"));
+        server.push(&model, &child);
+        server.lacks_key_for(&model, &late, KeySearch::Failed);
+        late
+    });
+    let check = |server: &Server, secrets: &[OwnedEventId]| {
+        for id in secrets.iter().chain([&said]) {
+            assert_eq!([ADA, DEE].map(|user| reads(server, user, id)), [true, false]);
+        }
+        assert!(reads(server, DEE, &before));
+    };
+
+    server.push(&model, &late[0]);
+    check(&server, &late[..1]);
+
+    server.urgency = Urgency::OneTurn;
+    server.push(&model, &ban);
+    server.push(&model, &late[1]);
+    while !server.engine.status().attested.is_empty() {
+        check(&server, &late);
+        server.take_a_turn();
+    }
+    check(&server, &late);
+}
+
+#[test]
+fn a_keyless_ban_that_counts_and_then_loses_closes_until_the_states_after_it_are_corrected() {
+    let (mut model, mut server) = with_eve();
+    let setting = model.add(visibility("joined"));
+    server.push(&model, &setting);
+    server.send(&mut model, member(DEE, DEE, "join")).unwrap();
+    let fork = model.heads();
+    let [ban, _] = pass(&mut model, &mut server, member(MALLORY, DEE, "ban"));
+    let secret = model.add(message(FOUNDER, "Another"));
+    let demotion = model.add_after(model.levels(FOUNDER, json!({})), &fork, &[]);
+
+    server.urgency = Urgency::OneTurn;
+    [&ban, &secret, &demotion].into_iter().for_each(|id| server.push(&model, id));
+
+    assert!(server.view().is_joined(DEE.try_into().unwrap()).unwrap());
+    while !server.engine.status().attested.is_empty() {
+        assert!(may_read(&server, ADA, &secret));
+        assert!(!may_read(&server, DEE, &secret));
+        server.take_a_turn();
+    }
+    assert!(!may_read(&server, DEE, &secret));
 }
 
 #[test]

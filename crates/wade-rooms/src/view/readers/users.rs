@@ -2,7 +2,7 @@
 
 use ruma::{UserId, events::StateEventType};
 use wade_graph::{EventIndex, HistoryVisibility, Membership, RoomState, Slot};
-use wade_store::rooms::{EventMeta, LogIndex};
+use wade_store::rooms::{Display, EventMeta, LogIndex};
 
 use super::{
     basis::{Basis, Before},
@@ -145,21 +145,36 @@ impl View {
         Ok(is_in_doubt && entry.event.sender() != user && self.was_withheld(entry.event.index)?)
     }
 
-    /// Whether `entry` is a message that came while a witness had `user` as removed, and we had not.
+    /// Whether `entry` is a message that may follow a removal of `user` which a witness has, and not all our states.
     fn may_follow_an_attested_removal(&self, user: &UserId, entry: &LogEntry) -> Result<bool> {
         let (event, now) = (&entry.event, self.status.state);
         if !self.status.attested.has_a_removal_on(user.server_name())
             || event.sender() == user
-            || entry.log_index < self.status.log_end && !self.was_withheld(event.index)?
             || event.state_key().is_some()
+            || self.was_open_to_syncs(entry)?
         {
             return Ok(false);
         }
         let is_open_on_return = self.is_joined(user)?
             && self.visibility_at(event, entry.state)? >= HistoryVisibility::Shared;
-        let state = if is_open_on_return { now } else { entry.state };
-        let Some(member) = state.known().get(self, Slot::member(user))? else { return Ok(false) };
-        self.is_ended_by_attested(member, state, event, Some(entry.log_index))
+        let is_ended_in = |state: RoomState| match state.known().get(self, Slot::member(user))? {
+            Some(member) => self.is_ended_by_attested(member, state, event, Some(entry.log_index)),
+            None => Ok(false),
+        };
+        if is_open_on_return {
+            return is_ended_in(now);
+        }
+        // Once its key has come, our current state has the removal before the states of its descendants do.
+        let before = self.basis_of_entry(entry)?.before.state();
+        Ok(is_ended_in(entry.state)? || before.map_or(Ok(false), is_ended_in)?)
+    }
+
+    /// Whether syncs were free to give `entry`. Only a live row is marked if they were not, since they give no other.
+    fn was_open_to_syncs(&self, entry: &LogEntry) -> Result<bool> {
+        let row = self.store().log_row(self.number(), entry.log_index)?;
+        Ok(entry.log_index < self.status.log_end
+            && row.is_some_and(|it| it.display == Display::Live)
+            && !self.was_withheld(entry.event.index)?)
     }
 
     /// See [`may_predate`]. The engine has looked at the parents of a message that it showed early.
