@@ -248,6 +248,7 @@ async fn a_job_that_redacts_a_user_goes_on_after_a_restart() {
     for _ in 0..30 {
         mal.say(&room, "Spam").await;
     }
+    gate.hold(".feed/");
     gate.hold("/backfill/");
     ada.join(&room, hub.name()).await;
     let start = format!("/_synapse/admin/v1/user/{}/redact", mal.id);
@@ -280,6 +281,7 @@ async fn a_resumed_job_keeps_to_its_limit_and_spares_what_was_said_since() {
     for number in 0..30 {
         mal.set_state(&far, "m.room.topic", json!({ "topic": number.to_string() })).await;
     }
+    gate.hold(".feed/");
     gate.hold("/backfill/");
     ada.join(&far, hub.name()).await;
     let start = format!("/_synapse/admin/v1/user/{}/redact", mal.id);
