@@ -132,6 +132,24 @@ The next page waited for keys in the rush. The first now goes on until it has ei
 
 **A lower priority for the callers' handshakes** gave screens after 1.01 and 1.16 s, reading after 1.27 and 1.38 s, and hearing after 1.51 and 1.40 s. That is within the noise, and a starved server would keep its callers waiting longer. It was not built.
 
+### A late key cut the screen short
+
+In a full-size storm (seed 99101) the feed added only 0 to 4 rows for eight of fifty newcomers, 1.2 to 1.6 s after their joins. Their screens took 5 to 103 s, and two never came.
+The first guess was a late page, whose events had been placed otherwise meanwhile. But all eight pages had come by the time the join returned, and each then took over a second, which is the feed's whole wait for keys.
+All had joined within 1.5 s. Six had verified exactly 49 events of a page with 23 of history, where two neighbours with 22 had 49 and no wait. So one event lacked its key, and no member event came with it.
+That suggests another newcomer's join, whose server the whole room was calling on. The logs do not name it.
+
+The screen may not pass such an event, and the feed then dropped it. The rest was left to backfill from an overloaded resident, and the rush had unsettled that.
+
+| | |
+|---|---|
+| Wait longer before showing any of the page | Not built. A dead author would hold up the rows above its own, and the pages of news behind it. |
+| Take the resident's word for the key | Not built. That proves no change of state in history (ruling 32). |
+| Search again and again | Not built. A dead author would be asked every second, after each join. |
+| **Keep the page for 15 s, and give it again when a key has come** | Built. The first search runs on, so it costs no request. |
+
+An end-to-end test holds one author's key until the feed has given up, and lets no backfill through. No storm has been run since, and the logs do not say why backfill took 100 s or failed for three of the eight.
+
 ### What is left
 
 - A lone newcomer now converses when it is heard, after about 1.5 s. The answer to `send_join` still takes 0.3 s of slow start, and 0.13 to 0.19 s to be checked and stored, both within the rush. Sending it sooner is not built.

@@ -30,7 +30,7 @@ use wade_protocol::{
     feed::{Page, Part, Request},
 };
 use wade_resync::peer_client::PeerClients;
-use wade_rooms::{Arrival, Giver, History, HistoryEnd, Result, Room, Rooms};
+use wade_rooms::{Arrival, Giver, History, HistoryEnd, Result, Room, Rooms, View};
 use wade_tasks::{joined, spawn};
 
 use super::{server_list::witnesses_with, sweep::once_parents_are_wanted};
@@ -49,6 +49,8 @@ const SILENCE: Duration = Duration::from_secs(1);
 /// Time for a cold request. A page then goes on without the events whose keys have not come, since a
 /// server that is away must delay only its own.
 const KEYS_WITHIN: Duration = Duration::from_millis(400);
+/// How often we look whether a key has come that the first screen still lacks.
+const LOOK_AGAIN: Duration = Duration::from_millis(100);
 
 /// Most pages wait for the key of some server, and those waits must not add up.
 const PAGES_AHEAD: usize = 8;
@@ -289,38 +291,71 @@ impl Destination {
             bare.extend(joined(task).await?);
         }
         tracing::info!(room = %self.room.id(), giver = %self.giver, events, "the feed has ended");
-        // The resident may lack content that our user may read, as one who was invited. Any of these
-        // may be shown later, whether or not it is history yet.
+        self.seek_content(bare).await;
+        Ok(())
+    }
+
+    /// The resident may lack content that our user may read, as one who was invited. Any of these
+    /// may be shown later, whether or not it is history yet.
+    async fn seek_content(&self, bare: Vec<EventHash>) {
         let source = self.peer_clients.source(&self.room, self.giver.clone());
         join_all(bare.iter().map(|&message| source.note_redacted_copy(message))).await;
         source.forget_rooms_notes(bare).await;
-        Ok(())
     }
 
     /// Waits longer for the keys that a page lacked, and then shows its history. Returns the
     /// [bare](bare_messages) ones among the late events.
     async fn finish(
         self,
-        Checked { news, support, history, .. }: Checked,
+        Checked { news, mut support, history, .. }: Checked,
     ) -> Result<Vec<EventHash>> {
         let mut bare = Vec::new();
         if !news.keyless.is_empty() || !support.keyless.is_empty() {
             let way = WayIn::new(Route::JoinFeed, &self.room, &self.giver);
-            let verified = async |events| {
-                let outcomes = self.peer_clients.verifier.verify(&way, events).await;
-                Vec::from_iter(outcomes.into_iter().filter_map(usable))
-            };
-            let (news, mut late) = tokio::join!(verified(news.keyless), verified(support.keyless));
-            bare.extend(bare_messages(&late));
-            late.extend(support.verified);
-            self.give(news, late).await?;
+            let (news, mut late) =
+                tokio::join!(self.verify(&way, news.keyless), self.verify(&way, support.keyless));
+            bare.extend(bare_messages(&late.verified));
+            late.verified.extend(support.verified);
+            support = Sorted { verified: self.give(news.verified, late.verified).await?, ..late };
         }
         if !history.events.is_empty() {
-            let added = self.room.backfill(self.participation, history).await?.added;
-            tracing::debug!(added, "the feed has added history");
-            self.fed.send(self.room.id().to_owned()).ok();
+            self.show(history.clone()).await?;
+            if !support.keyless.is_empty() && self.room.read(View::first_screen).await?.is_some() {
+                spawn(async move { usable(self.complete_first_screen(support, history).await) });
+            }
         }
         Ok(bare)
+    }
+
+    /// That screen ends before an event whose key is late, and the rest of it is here already. The search
+    /// for the key runs on, so nobody is asked again, and no later page waits.
+    async fn complete_first_screen(self, mut support: Sorted, history: History) -> Result<()> {
+        let end = Instant::now() + LONGEST;
+        while !support.keyless.is_empty() && Instant::now() < end {
+            time::sleep(LOOK_AGAIN).await;
+            let way = WayIn::new(Route::JoinFeed, &self.room, &self.giver).without_waiting();
+            let Sorted { verified, keyless } = self.verify(&way, support.keyless).await;
+            support.keyless = keyless;
+            if !verified.is_empty() {
+                let bare = Vec::from_iter(bare_messages(&verified));
+                support.verified.extend(verified);
+                support.verified = self.room.store_outliers(support.verified).await?;
+                self.show(history.clone()).await?;
+                self.seek_content(bare).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn verify(&self, way: &WayIn, events: Vec<Unverified>) -> Sorted {
+        self.peer_clients.verifier.verify(way, events).await.into_iter().collect()
+    }
+
+    async fn show(&self, history: History) -> Result<()> {
+        let added = self.room.backfill(self.participation, history).await?.added;
+        tracing::debug!(added, "the feed has added history");
+        self.fed.send(self.room.id().to_owned()).ok();
+        Ok(())
     }
 
     /// Returns the part of `support` that could not be stored for want of its auth events.

@@ -1,6 +1,7 @@
 //! The short cuts of a join between Wade servers, and what strangers and liars get out of them.
 
 use std::{
+    ops::Range,
     sync::atomic::{AtomicU32, Ordering::Relaxed},
     time::Duration,
 };
@@ -154,6 +155,46 @@ async fn a_scroll_that_waits_for_the_resident_ends_when_the_feed_brings_its_page
 
     let page = page.expect("the scroll has gone on waiting").ok();
     assert_eq!(texts(&page["chunk"], "/content/body"), ["Earlier 29", "Earlier 28"]);
+}
+
+/// In a storm that key is another newcomer's, which the whole room is calling for.
+#[tokio::test]
+async fn the_feed_completes_the_first_screen_when_a_late_key_comes() {
+    let world = World::new();
+    let ((hub, gate), (slow, slow_gate), newcomer) =
+        tokio::join!(world.gated_wade(), world.gated_wade(), world.wade());
+    let ((ada, room), sam, bob) =
+        tokio::join!(public_room(&hub), slow.user("sam"), newcomer.user("bob"));
+    for number in 0..30 {
+        if number == 25 {
+            sam.join(&room, hub.name()).await;
+            converge(&sam, &ada, &room).await;
+            ada.sees(&room, &sam.say(&room, "Hello").await).await;
+        }
+        ada.say(&room, &format!("Earlier {number}")).await;
+    }
+    for way in ["/event", "/get_missing_events/", "/backfill/", "/state", ".heads/"] {
+        gate.hold(way);
+        slow_gate.hold(way);
+    }
+    gate.falsify("/key/v2/query", |answer| answer["server_keys"] = json!([]));
+    slow_gate.hold("/key/v2/server");
+    bob.join(&room, hub.name()).await;
+    ada.say(&room, "Welcome").await;
+    newcomer.logs("the feed has added history").await;
+
+    slow_gate.stop_holding("/key/v2/server");
+
+    let path = format!("/rooms/{room}/messages?dir=b&limit=15");
+    let screen = async || {
+        let bodies = texts(&bob.get(&path).await.ok()["chunk"], "/content/body").join(", ");
+        (bodies.contains("Welcome") && bodies.contains("Earlier 24")).then_some(bodies)
+    };
+    let earlier = |numbers: Range<u32>| {
+        Vec::from_iter(numbers.rev().map(|number| format!("Earlier {number}"))).join(", ")
+    };
+    let expected = format!("Welcome, {}, Hello, {}", earlier(25..30), earlier(19..25));
+    assert_eq!(eventually("the first screen is whole", screen).await, expected);
 }
 
 #[tokio::test]
