@@ -39,9 +39,9 @@ The last two seeds were recorded under both stories, so each was played under bo
 | `keyless` 110001 | Two servers of nine kept a wrong state, unflagged, since [a rejection behind a lost parent outlived a rejoin](bugs/a-rejection-behind-a-lost-parent-outlived-a-rejoin.md). | Mended. |
 | `keyless` 110002, 110102, 110105 | A banned user read 147 messages, and a banned server was pushed ours. | [Mended](attested-changes.md), but for the next row. |
 | `keyless` 110302, 110304, at `d26e8b04` | In the first, the ban kept its user out for 48 s. When the key came it counted, and 0.3 s later an interim state had the user joined again for 1.2 s. A scroll then gave them 80 messages. They had also read three in the first two seconds. In the second, a scroll gave seven just after the key came. | [Mended](attested-changes.md#when-the-key-comes), but for the messages that came before a witness was heard. |
-| `partitions` 98011, on one core | An author's redaction crossed their ban. It was applied under partial state, and withdrawn at full state as having evaded the ban. So the text came back for good, on that server alone. | Open. |
+| `partitions` 98011, on one core | An author's redaction crossed their ban. It was applied under partial state, and withdrawn at full state as having evaded the ban. So the text came back for good, on that server alone. | Mended in `6aad8381`, and not replayed. |
 | `outsiders` 110105, `clubs` 110103 | A first scroll had member events before their ancestors. In the first, our last user had left, so peers refused the absence. The ancestors had come as news. By reading, the pass that sorts such history goes only over the gap's own rows. | Open. |
-| `lost-disks` 110103 | Two users joined at once through different residents. One got 403 for a join that was accepted and stayed. | Open. |
+| `lost-disks` 110103 | Two users joined at once through different residents. One got 403 for a join that was accepted and stayed. | One cause is mended in `246aa270`. Not replayed. |
 | `partitions` 98011, `keyless` 110002, `liars` 110101 | A client of sliding sync never got 3 to 13 messages. In the first they had soft-failed and were shown 23 s later. It has no token at which to stop filling a gap, so it stops at a page that it knows, and they lay behind that. | Open. |
 | `everything` 110101 | A server joined after the founder's death, with no notary. Its history lacked 12 messages and had 24 pairs out of order, beside events of the dead server's that it could not use. | Open. |
 | `rewinds` 110103 | Three messages came redacted during a ban, and stayed so after the rejoin, though history was `shared`. Not traced in the code. | Open. |
@@ -95,8 +95,13 @@ Verdicts are those that the audit gave at the time. Of 77 runs, 30 kept every pr
 
 `descends` was a first message after a rejoin, which is listed. `join-let-in` was the 404 or the 403 above, or a timeout on one core or at a load of over 180. `upgrades` began with `ad743d86`. `keyless` 110001 was the first draft both times.
 
+## On the merged build
+
+Four stories ran on `15d05af8`, at a load of about 130. `keyless` 110401, `returns` 110401 and `upgrades` 110401 kept every promise.
+The replay of `keyless` 110302 still broke `may-read`, by 5 reads in place of over 80. The one that the report shows came 1.6 s after the ban, which is [the price of an open room](attested-changes.md#when-the-key-comes).
+
 ## What stands in the way
 
-- `d26e8b04` lacks ruling 23, the bound on waiting sends, the referral of joins and pacing. Those were played only on their own branches, and not together. With the bound, `floods` met 2,537 refusals, and none of those messages was in the room.
+- `d26e8b04` lacks ruling 23, the bound on waiting sends, the referral of joins and pacing. Those were played on their own branches, and together only in the four runs above. With the bound, `floods` met 2,537 refusals, and none of those messages was in the room.
 - No story limits a link's rate in earnest, so pacing was not judged from outside.
 - The deadlock needed as many unpolled futures as twice the cores, so no run on eight had shown it. Other semaphores may be held in the same way.
