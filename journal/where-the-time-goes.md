@@ -96,6 +96,23 @@ Eight servers on three machines had begun to read the present, which [costs an o
 Three first screens took 103 s or never came, [after a late key](the-first-screen.md#a-late-key-cut-the-screen-short). That is mended since, and no storm has run on the fix.
 The newcomers took 508 MiB at the median and 693 at most. On seed 99102 they had 392 MiB by the end of the load, against 374 on the old build, so most of that is probably the seed's.
 
+## On one quiet machine
+
+`ad743d86` and `1ad068d4` ran by turns on 32 cores without AVX-512, with seeds 99201 to 99203. A figure in bold broke a promise.
+
+| | before | after |
+|---|---|---|
+| `lone-join`: speaks | 1.58, 1.53, 1.68 s | 1.58, 1.62, 1.70 s |
+| first screen | 2.34, 2.95, **3.77 s** | 1.37, 1.47, 1.38 s |
+| full state | 24.0, 28.7, 29.3 s | 16.5, 20.2, 17.9 s |
+| the joiner's CPU | 40, 49, 49 s | 24, 34, 28 s |
+| its memory | 298, 290, 293 MiB | 313, 319, 319 MiB |
+| `storm-small`: converses, worst | 2.15, 1.91, 2.28 s | 1.59, 1.50, 1.42 s |
+| full state, worst | 18.5, 16.8, 19.1 s | 19.6, 20.0, 16.5 s |
+| `mute-senders`: full state | 26.4, 26.4, 25.5 s | 30.1, 29.6, 35.2 s |
+
+Two things got worse. The joiner takes 15 to 30 MiB more, which is not traced. And `mute-senders`, whose link is slow, has full state 3 to 10 s later. Single runs point to pacing, which leaves some of a slow link unused.
+
 ## What stands in the way
 
 The median newcomer is 2.2 times from the limit in conversing, and 5.6 times in full state.
