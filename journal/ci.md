@@ -69,3 +69,11 @@ From a clean clone of `6693107e`, the builds and installers took 8:47, partly be
 
 The guess that four cores of its own make a scenario quiet was wrong, or at least untested. It has twenty servers, and shared the disk and the caches with some eighty tests. At `9ad26035` it had the whole machine.
 So that run was harder than the released check. But the server's margin is thin on any machine, and [that is not mended](lost-disks.md#the-first-send-in-fanout-gaps).
+
+## A host that takes the cores
+
+`peak-300` kept every promise at `1ad068d4`, where the slowest join spoke after 1.04 s. At `15d05af8`, on the same virtual machine 25 minutes later, it broke `join`: two of ten were heard after 3.1 and 4.7 s.
+The machine was 94% busy, and a delivery took 1,540 µs. In the next minute the host took 37% of the machine's time. That was not sampled during the run itself.
+
+To tell the code from the machine, `ad743d86` and those two then ran side by side, with sixty servers on ten cores each. A delivery took 2,509, 2,512 and 2,523 µs. So the code costs no more, and nothing was changed.
+The scenario fills the machine, and will fail again on such a host until a delivery is cheaper.
