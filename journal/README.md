@@ -2,13 +2,13 @@
 
 One file for each key design decision: the problem and how we knew, the options with their figures, the choice, what
 failed, and whether it still stands. Each bug has a file in [bugs/](bugs), and the earliest are rows of [one table](bugs.md). The present figures
-are in [docs/performance.md](../docs/performance.md), every earlier run in that page's history (`git show 0def56d0:docs/performance.md`), and Wade's own words in the [glossary](../docs/glossary.md).
+are in [docs/performance.md](../docs/performance.md), those of earlier commits in [one file](earlier-figures.md), and Wade's own words in the [glossary](../docs/glossary.md).
 
 Many figures are single runs on an overloaded machine, and say so. Where a rival design was never built, that is said too.
 A file has no section on what failed if no failure is on record.
 
 A name such as `lone-join` is one of [the lab's scenarios](../docs/scenarios.md). `saved`, `order`, `join`, `partial` and
-`converge` are the five promises of [the design](../docs/design.md), which also numbers the limits. The rulings have [a page of their own](../docs/rulings.md). A *load*
+`converge` are the five promises of [the design](../docs/design.md), which also numbers the limits. The rulings have [pages of their own](../docs/rulings.md). A *load*
 is the machine's load average.
 
 ## Foundations
@@ -23,7 +23,9 @@ is the machine's load average.
 
 - [SQLite behind portable SQL](the-store.md)
 - [The same store on PostgreSQL](two-databases.md)
+- [Many keys at once](many-keys-at-once.md)
 - [Which process may write](right-to-write.md)
+- [No saved field of the engine can be forgotten](saving-every-field.md)
 - [Expiry makes a server a later joiner](retention.md)
 - [A backlog does not expire until its plain peer has stored it](backlogs-under-retention.md)
 - [After an old or empty disk](lost-disks.md)
@@ -37,12 +39,15 @@ is the machine's load average.
 
 - [State is a Merkle trie, and a merge costs what differs](state-as-a-trie.md)
 - [One writer for each room, and a sync is the difference between two marks](one-writer-and-sync.md)
+- [The engine is eight modules, in an order that the compiler keeps](the-engines-modules.md)
 - [Each event has a provisional verdict and a final one](two-verdicts.md)
 - [The state behind a join comes from peers](the-join-boundary.md)
 - [A fork that lasts is merged by a dummy event](merging-forks.md)
 - [An event from a server that is out of the room is no head](which-heads-count.md)
 - [After our join a state is derived, and nobody's word](derived-states.md)
 - [Ancestry is walked, and the walk may say "unknown"](walking-ancestry.md)
+- ["Before our join" is three questions, each with one definition](before-our-join.md)
+- [An event is placed among the heads in one way](placing-an-event.md)
 - [What was hidden or redacted stays so](what-was-hidden-stays-so.md)
 - [Events decide who is in the room](who-is-in-the-room.md)
 - [Every invite and knock that our state lacks is asked about](asking-about-invites.md)
@@ -61,6 +66,8 @@ is the machine's load average.
 ## Joining
 
 - [A join runs its three waits side by side](the-joins-round-trips.md)
+- [A join is done before the room calls for our key](before-the-rush.md)
+- [A first message waits neither for a writer nor behind a crowd](being-heard.md)
 - [The state comes in signed chunks](the-resync.md)
 - [A plain peer is asked for the fewest lists](fewer-lists.md)
 - [A plain join is checked without being parsed, and the resident packs ahead](what-the-state-costs.md)
@@ -98,13 +105,19 @@ is the machine's load average.
 
 - [Why flooding, and not a tree](gossip.md)
 - [What a delivery costs, and why it had grown](what-a-delivery-costs.md)
+- [What a pushed event costs, and where a server's memory goes](what-a-pushed-event-costs.md)
 - [Wade servers share the work of reaching plain peers](delivery-to-plain-peers.md)
 - [Sending no faster than the link carries](pacing-by-the-link.md)
 - [What was withheld from a peer is still owed to it](what-was-withheld-is-still-owed.md)
 - [Servers compare heads, and repair](repair.md)
+- [Many rooms: rounds fall together, and the open room resyncs first](many-rooms.md)
 - [A server that is behind must get cheaper for each event](falling-behind.md)
+- [Servers that get a fraction of their cores](starved-servers.md)
+- [A busy room among senders whose keys stall](senders-that-stall.md)
 - [A storm needs more delegates than six small witnesses](the-storm.md)
 - [What the promises come to at full size](runs-at-full-size.md)
+- [The large runs of 0.2](the-large-runs-of-0.2.md)
+- [Figures of earlier commits](earlier-figures.md)
 - [Where the main job's time goes](where-the-time-goes.md)
 - [A gap of any length closes](long-gaps.md)
 - [A pushed backlog waits on disk, and is taken in order](the-spool.md)
@@ -121,10 +134,14 @@ is the machine's load average.
 - [An application service has a cursor, and sees what a sync timeline sees](appservices.md)
 - [A bridge that is left out keeps its backlog, and a restore repeats nothing to it](a-bridge-that-is-left-out.md)
 - [A sync asks one index what has changed](the-index-of-changes.md)
+- [What a waiting client holds](what-a-waiting-client-holds.md)
+- [Everyday requests beside Synapse](beside-synapse.md)
 - [Unread counts are worked out when a user looks](unread-counts.md)
 - [The index files mentions](old-mentions.md)
 - [A receipt of an unknown user waits for full state](receipts-under-partial-state.md)
 - [Sliding sync is a window on the same sync](sliding-sync.md)
+- [A sliding client's first page reaches the late messages](late-messages-in-sliding-sync.md)
+- [The token says which rooms were flagged as interim](the-end-of-the-interim-flag.md)
 - [A device's own events stay out of gaps](own-events-in-gaps.md)
 - [Device lists across a partial join](device-lists.md)
 - [Files are streamed to a folder, and images are decoded one at a time](media.md)
@@ -134,24 +151,32 @@ is the machine's load average.
 - [A delayed event is only a wish until it is due](delayed-events.md)
 - [Sticky events are a bounded field of the room](sticky-events.md)
 - [Search keeps a Bloom filter for each block of the log](search.md)
+- [Reading requests glance at events, and keep what they derive](reading-without-scanning.md)
 - [Large spaces, and silent servers in them](large-spaces.md)
 - [An upgrade that is cut short gives its new room up](unfinished-upgrades.md)
+- [A server follows a tombstone for the users who have agreed](moving-day.md)
 
 ## Operating
 
 - [A purged room is erased after a restart](moderation.md)
+- [Why a peer is unreachable, and who may know](peers-errors.md)
+- [Stopping a raid: reloads, ban lists and bans that redact](stopping-a-raid.md)
+- [An export carries states beside its events](exporting.md)
 - [A policy server is asked between two turns of the writer](policy-servers.md)
 
 ## Testing
 
 - [CI runs every test from one pool](ci.md)
+- [Unsteady tests are found by delaying single threads](unsteady-tests.md)
 - [The lab](the-lab.md)
 - [The checker](the-checker.md)
 - [The simulator](the-simulator.md)
 - [What the simulator counts as a failure](simulator-sweeps.md)
+- [The engine asserts its invariants after each commit](invariants.md)
 - [Checking from outside](checking-from-outside.md)
 - [What the audit's runs decided](the-audits-runs.md)
 - [Auditing starved servers, and five new stories](auditing-starved-servers.md)
+- [The check of 0.2.0](the-check-of-0.2.md)
 - [Attacking each cure once](attacking-the-cures.md)
 - [The known wrong answers, and what became of each](the-wrong-answers.md)
 - [The bugs found since 5cb5c065, and what became of each](bugs-since-5cb5c065.md)

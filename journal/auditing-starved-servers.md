@@ -22,7 +22,7 @@ The servers now log at `debug` in such runs, and a broken run keeps their folder
 
 | run | again? | who was wrong |
 |---|---|---|
-| `partitions` 98011, `may-read` | in `screens` 110201 | Neither. In an open room a message was shown 6 s before its reader's kick came, which is [the price of reading at once](../docs/design.md#the-price-of-reading-at-once). The check makes no allowance, so that each case is read. |
+| `partitions` 98011, `may-read` | in `screens` 110201 | Neither. In an open room a message was shown 6 s before its reader's kick came, which is [the price of reading at once](../docs/design.md#the-limits). The check makes no allowance, so that each case is read. |
 | `partitions` 98011, `redacted` | on one core | The server. See below. |
 | `crashes` 98014, a first scroll | in `outsiders` 110105 and `clubs` 110103 | The server. See below. |
 | `lost-disks` 8102, five messages | no | Probably neither: a scroll from a place that was lost with a disk [is refused](../docs/disks.md), so that gap is never filled. This time one send waited 11 s after an empty disk. |
@@ -40,14 +40,14 @@ The last two seeds were recorded under both stories, so each was played under bo
 | `keyless` 110002, 110102, 110105 | A banned user read 147 messages, and a banned server was pushed ours. | [Mended](attested-changes.md), but for the next row. |
 | `keyless` 110302, 110304, at `d26e8b04` | In the first, the ban kept its user out for 48 s. When the key came it counted, and 0.3 s later an interim state had the user joined again for 1.2 s. A scroll then gave them 80 messages. They had also read three in the first two seconds. In the second, a scroll gave seven just after the key came. | [Mended](attested-changes.md#when-the-key-comes), but for the messages that came before a witness was heard. |
 | `partitions` 98011, on one core | An author's redaction crossed their ban. It was applied under partial state, and withdrawn at full state as having evaded the ban. So the text came back for good, on that server alone. | Mended in `6aad8381`, and not replayed. |
-| `outsiders` 110105, `clubs` 110103 | A first scroll had member events before their ancestors. In the first, our last user had left, so peers refused the absence. The ancestors had come as news. By reading, the pass that sorts such history goes only over the gap's own rows. | Open. |
+| `outsiders` 110105, `clubs` 110103 | A first scroll had member events before their ancestors. In the first, our last user had left, so peers refused the absence. The ancestors had come as news. By reading, the pass that sorts such history goes only over the gap's own rows. | [Mended](the-order-of-history.md#a-late-event-whose-parent-is-lost), by a test that shows that cause. |
 | `lost-disks` 110103 | Two users joined at once through different residents. One got 403 for a join that was accepted and stayed. | One cause is mended in `246aa270`. Not replayed. |
-| `partitions` 98011, `keyless` 110002, `liars` 110101 | A client of sliding sync never got 3 to 13 messages. In the first they had soft-failed and were shown 23 s later. It has no token at which to stop filling a gap, so it stops at a page that it knows, and they lay behind that. | Open. |
-| `everything` 110101 | A server joined after the founder's death, with no notary. Its history lacked 12 messages and had 24 pairs out of order, beside events of the dead server's that it could not use. | Open. |
-| `rewinds` 110103 | Three messages came redacted during a ban, and stayed so after the rejoin, though history was `shared`. Not traced in the code. | Open. |
+| `partitions` 98011, `keyless` 110002, `liars` 110101 | A client of sliding sync never got 3 to 13 messages. In the first they had soft-failed and were shown 23 s later. It has no token at which to stop filling a gap, so it stops at a page that it knows, and they lay behind that. | [Mended](late-messages-in-sliding-sync.md). |
+| `everything` 110101 | A server joined after the founder's death, with no notary. Its history lacked 12 messages and had 24 pairs out of order, beside events of the dead server's that it could not use. | One cause is [mended](bugs/history-ended-at-a-dead-moderators-changes.md), and [another stays](#replays-after-the-fixes). |
+| `rewinds` 110103 | Three messages came redacted during a ban, and stayed so after the rejoin, though history was `shared`. Not traced in the code. | [Probably mended](redacted-copies.md): the search for content took the first refusal after a long absence for final. |
 | `screens` 110103, 110202 | A scroll just after a user's join to a room that their server had been in skipped three messages, and a later one had them. Not traced. | Open. |
-| `screens` 110104 | A user seemed out when the room turned full, and their client was never told that it had. | Open. |
-| `page-comes`, about one run in six | Just after a rejoin a page gets the 503 for [an unfetched absence](reading-across-an-absence.md), at times at once. Only a single event and a search wait for it. | Open. |
+| `screens` 110104 | A user seemed out when the room turned full, and their client was never told that it had. | Mended: a user's return now says so. |
+| `page-comes`, about one run in six | Just after a rejoin a page gets the 503 for [an unfetched absence](reading-across-an-absence.md), at times at once. Only a single event and a search wait for it. | Mended: the page waits, and is then empty. |
 | `returns` 110201, 110202 | A user who was banned in a long gap of an open room read 4 and 20 pushed messages. In the first, that was 2 s before the witness was first read, and in the second their server was plain. | It is the price of reading at once. |
 
 ## What the audit did wrong
@@ -105,3 +105,20 @@ The replay of `keyless` 110302 still broke `may-read`, by 5 reads in place of ov
 - `d26e8b04` lacks ruling 23, the bound on waiting sends, the referral of joins and pacing. Those were played on their own branches, and together only in the four runs above. With the bound, `floods` met 2,537 refusals, and none of those messages was in the room.
 - No story limits a link's rate in earnest, so pacing was not judged from outside.
 - The deadlock needed as many unpolled futures as twice the cores, so no run on eight had shown it. Other semaphores may be held in the same way.
+
+## Replays after the fixes
+
+These ran once each, unoptimized, at a load of about 100. A seed does not decide the timing, so a run that is kept shows little.
+
+| run | what it had shown | now |
+|---|---|---|
+| `partitions` 98011 | a sliding client's missed messages | kept every promise |
+| `rewinds` 110103 | blank messages after a ban | broke only `join-in-3s` |
+| `screens` 110104 | `flag`, `page-comes` | broke only `join-in-3s` and `read-at-once` |
+| `upgrades` 110301 | `sync-forwards`, `page-comes` | kept those, and broke `join-in-3s` and [`may-read`](bugs/a-waiting-page-passed-its-readers-ban.md) |
+| `outsiders` 110105 | a first scroll out of order | kept every promise |
+| `everything` 110101 | history after the founder's death | still broke `shown`, by ten messages, and `scroll-order` in a first scroll, beside `join-in-3s` |
+
+The ten had been sent under the dead founder's `shared`, which a living moderator had since made `invited`. A story on real servers showed why: the old setting has no key, so today's stands in for it.
+That is ruling 32, and another cause than [the one that was mended](bugs/history-ended-at-a-dead-moderators-changes.md). The order of that first scroll was not traced, since the servers had not logged at `debug`.
+An end-to-end test of the ten failed as expected, but took two minutes where the story took 22 s, and over one on the older build too. We did not find out why, so it was not kept.

@@ -17,18 +17,32 @@ For wade-resync, wade-delivery and wade-federation it has the constants that cut
 | a server that we never counted into a closed room | it is [shown the event that first kept it out](bugs/a-join-that-lost-long-ago-was-not-told-of.md) | if we saw that event come |
 | `LONGEST_FORK`, for a live message without a state | it is taken to follow the setting | no |
 | `MOST_READ` of a walk, 1,024 or 4,096 | `TooLong`, apart from `Missing`. It opens nothing: a removal that is too far back closes a message. But a message whose reader's join is that far behind a lost parent is withheld, and some callers take it for "no" | no |
+| the same, from a removal to a redaction of state | the walk [goes on for as long as the fork](#a-removal-far-from-a-redaction) | unless either came as history |
 | the states against which heads are tested together | there is no bound now but `CROWD`. Each head could already cost a resolution, so this at most doubles their number. | yes |
 | `REACH` of `senders_who_were_out`, 32 knocks and leaves in a row | messages stay hidden. We took it out and put it back: no story that we tried reached it, and without it a member's knocks would cost the writer their square for each hidden message. | no |
 | `ALWAYS_TRIED`, 32 auth events | the rest [are tried too](bugs/many-member-events-hid-a-message.md), unless they have failed against the same state | yes |
-| `MOST_BRIDGES` and `MOST_UNDONE`, 8 | the rest are not looked at | no |
 | the told states in which a winner is sought | there is [no bound now](bugs/three-bounds-kept-a-told-state-wrong.md) | yes |
 | guesses in one request, 256 | [further requests follow](bugs/full-lists-forgot-guesses-and-lost-events.md) | yes |
 | the additions that can be taken back | there is [no bound now](bugs/three-bounds-kept-a-told-state-wrong.md) | yes |
 | `SOUGHT_FOR_FREE`, 16,384 | the witness is [held to a rate](bugs/full-lists-forgot-guesses-and-lost-events.md) | yes |
-| `backdated`, 256 senders of 1,000 events | the rest come back only by being anchored | no |
-| `MAX_REPLAYED`, 20,000 changes | only a server of the earlier state lifts the seal | only while one lives |
+| `backdated`, 256 senders of 1,000 events | the rest are searched in turns, whenever somebody is let in | yes |
+| `MOST_DERIVED`, 2,000 | history is judged by an estimate, and in a larger state it does not go on beyond a lost event | no |
+| the changes that are replayed to lift a seal | there is no bound now. It is done once for each rejoin, and grows with what the resync has just stored. With 20,000 as the bound, only a server of the earlier state could lift it. | yes |
 | `FRONTIER_LIMIT`, 500 branches of history | the rest [wait on disk](bugs/a-wide-history-lost-branches.md) | yes |
 | `MOST_LACKING`, 500 events that an excerpt lacks | the page [ends early, with a token](bugs/a-wide-excerpt-lost-branches.md) | yes |
+
+### A removal far from a redaction
+
+A redaction of state is void if its sender's removal does not descend from it. Beyond 1,024 events it stayed, so servers differed by which had come first.
+
+| option | |
+|---|---|
+| No bound | To ban a moderator who redacted a topic a year ago would have the writer read that year. |
+| A walk in the background | It needs a flag, a saved record and a worker, and still reads that year. |
+| **No bound while the removal's branch runs beside another** | Built. The heads are saved every 1,024 rows. Once the walk has reached all those of a checkpoint after the redaction, no fork is left for that to lie on, and the bound applies again. |
+
+So a long walk costs what the fork did, and any other at most 1,024 more events than before. Rows before the redaction's own count towards the bound, or a member could cite very old parents to lengthen it.
+Backfilled history has no checkpoints, and there the bound still decides.
 
 ## wade-resync
 
@@ -41,10 +55,10 @@ For wade-resync, wade-delivery and wade-federation it has the constants that cut
 | `DENIALS`, 3 servers | an event is set aside, and its state is still sought | yes |
 | `WITNESSES_ASKED` and `MEMBERS_ASKED`, 3 | the state does without the event, which is still sought | in the end |
 | `FEWEST_ASKED`, 3 | a whole copy that only another member has is not found. But what all witnesses have stripped was redacted (ruling 26), and to ask on would bring it back from a member that has missed that. | it is the rule |
-| `ASKED_FOR_AN_ACL`, 32 | a whole copy that only another Wade server has is not found | no |
+| `ASKED_FOR_AN_ACL`, 32 | the next round draws from those that have not been heard | yes |
 | `MAX_WAITING_DISPUTES`, 8 | a further stranger's dispute is dropped, and never a witness's | only if it is raised again |
 | `MAX_ASKED_FOR`, 64 doubtful events | the rest stay in doubt | no |
-| `SERVERS_TO_TRY`, 8, for a whole history | a told state is not replaced by a derived one | no |
+| `TRIED_UNSEEN`, 8 servers for a whole history | only those are tried that are known to be alive | in the end |
 
 ## wade-delivery
 
@@ -55,7 +69,7 @@ For wade-resync, wade-delivery and wade-federation it has the constants that cut
 | the spool's pages, and ancestors that are fetched ahead | the rest come later | yes |
 | `MAX_ROOMS` in a receipt, and open reminders | a lost room waits for the next reminder | yes |
 | `MAX_ENDORSED`, 128 servers | no moderator signs ahead for the others' keys | only while those live |
-| `MOST_FETCHED`, 8 of a peer's heads after a lost disk | those that are fetched are stored, and the next attempt takes the next eight. A lost event behind the last of 16 heads was found. | only within the 30 s of the attempts |
+| a peer's heads that are fetched after a lost disk | there is no bound now but the 100 of its answer. With 8 in each attempt, a lost event behind the last of 16 heads was found, but a hundred might have outlasted the attempts. | yes |
 
 ## wade-federation
 

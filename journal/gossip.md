@@ -170,6 +170,26 @@ each:
 I had expected the allocator and the wake-ups to matter, and neither did. Only the size of a batch does, so the tick is
 now twelve times what the last one's work took, between 100 and 200 ms. The shortest [has since become 150](what-a-delivery-costs.md).
 
+### Streams are packed
+
+An event at the peak is 1,080 bytes of JSON, and a server sends about four copies. Over half of those bytes are the IDs of ten parents and three auth events, which its neighbours in the stream cite too.
+So an event is now packed as in the store, and each ID is a place in a list of the last 255 that the stream has named. A reader asks for that in its query, which an older server ignores.
+
+Twenty servers of `light-1000` for a minute, one run each on a busy machine. The bytes are all that the median server sent, with its cold start:
+
+| | bytes a delivery | µs a delivery | everywhere, p99 |
+|---|---|---|---|
+| JSON | 5,040 | 984 | 1.70 s |
+| packed, in base64 | 2,100 | 966 | 1.55 s |
+
+Base64 was a quarter of what was left, so the bytes now go as they are, with line breaks escaped. Fourteen servers then sent 1,830 bytes a delivery in a run of one minute, and **1,380 in one of two minutes**,
+where the cold start counts half as much. Seven such servers and seven that read only JSON kept every promise together.
+
+Packing costs a little CPU. It and unpacking every copy are 6% of a server's time, and side by side a delivery took 740 µs with the changes of [a pushed event](what-a-pushed-event-costs.md), and 690 without any.
+
+The reader turns each line back into JSON, and from there all is as before. So a packing is trusted no more than JSON, and a copy is still known by its bytes.
+A frame that finds no room is dropped, so the writer's list moves on only with the frames that were sent. Offers in place of copies were not tried again.
+
 ## What failed
 
 I expected the heads to grow without bound, since events made within one delay all cite the same oldest ones, and a
@@ -201,5 +221,5 @@ visible everywhere after 24 s at p99, and after 1.7 s once a link read on meanwh
 
 ## Whether it still stands
 
-It works, and it is dear: each server sends about 4.5 kB for each event, which at peak is 3.5 TB a month. The tree still
+It works, and each server still sends four copies of each event. The tree still
 has to be built and measured against it. Nearly all figures here are single runs on an overloaded machine.

@@ -19,7 +19,7 @@ Only the third was built.
 ## The choice
 
 **A fetched event is never refused for want of memory.** Fetched events have an account of their own, so nothing that is pushed
-can keep them out. It is kept within bounds afterwards, by [the shelf](../crates/wade-rooms/src/engine/receive/shelf.rs):
+can keep them out. It is kept within bounds afterwards, by [the shelf](../crates/wade-rooms/src/engine/base/agenda/shelf.rs):
 
 1. Beyond a weight of 2,048, the stored events that only wait for their parents are *shelved*. Each leaves a bit in memory, and an entry
    under one of its parents on a page that goes to disk. It comes back when that parent is added to the graph.

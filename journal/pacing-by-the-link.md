@@ -22,7 +22,7 @@ are a rate that the link has certainly carried, whatever else made the probe lat
 - Until a round is 80 ms late there is no pace at all, so a fast link is never held back.
 - After a late round the pace is nine tenths of the most that was carried in the last ten seconds. So a delay of another cause takes a tenth at most from what we have been doing.
 - If the delay goes on growing, the queue is ours. Pushes then pause until it should have drained, and the pace follows what was carried since the last round.
-- While rounds are prompt and something waits, the pace exceeds what was carried by 2%, and by up to 30% as that goes well.
+- While rounds are prompt and something waits, the pace exceeds what was carried by 2%, and by up to 100% as that goes well.
 - A server on one core runs its own tasks up to 150 ms late. The prober watches its own timer, and takes that off.
 
 ## What each step gained
@@ -56,11 +56,31 @@ The steps were not measured apart from each other. In the last three, nine peers
 - **Two rates for whole states** (4 and 5): four fifths of the link, and one fifth while a push waited. Short bursts of pushes set off the low one, and in `storm-small` the last full state came after 18.3, 21.2 and 19.4 s, against 17.1, 18.3 and 16.6 before.
   With all that is left (6) it took 17.2 s for the 18.3. But pushes and states then each keep what they have, so on the home line states took two fifths, and messages waited a minute. Step 7 lies between the two.
 
+## A delay that was not the link's
+
+What was carried is only what we had to send. So two late rounds cut a server that was sending little to that little, just when a clump of joins made its peers slow.
+In a storm on links of 12.5 MB/s, three founders of twenty were cut to 0.5 MB/s or less. In `storm-small` on a busy machine one stayed at a quarter of its link for the rest of the run.
+
+- A delay counts as ours only if we were sending about the most that the link has carried, or if it goes on growing.
+- A prompt round proves that the queue is gone. It ends the pause, which could last 10 s, and lifts the pace to what it has shown.
+- After a cut that no pace had led up to, the pace grows by half at once, and then doubles.
+- Whole states leave a tenth of the link free only while pushes wait.
+
+| | before | after |
+|---|---|---|
+| In the model, the first 2 s of a burst of 13 MB/s after a hiccup of 0.5 s | 0.9 MB/s | 8.1 MB/s |
+| the same after one of 2 s | nothing | 13 MB/s |
+| `mute-senders`, seed 99201: full state, which was 26 s without pacing | 27.7 s, and 30.1 s on another day | 26.0 s |
+| `home-lines`, seed 1: the join returns; heard; full state | 1.5; 3.6; 78 s | 1.6; 3.2; 91 s |
+| a resident's message, from the first peer to the last, at worst | 81 s | 54 s |
+
+Those are single runs on a busy machine, and the four changes were not measured apart. **Doubling the growth** from its first step, in place of half as much again, let a slow link's queue reach 0.5 s in the model.
+
 ## What stands in the way
 
 - The residents' messages alone fill two thirds of their links, and the resync takes a fifth. So while the resync lasts a message needs 10 s to reach half of the peers, and 45 s and more to reach the last. Loads then run out, which makes the 8% of copies. Ten parents are 470 of an event's 1,100 bytes. Citing three was not tried, since it widens the graph.
 - Delegates get equal shares whatever their links, and the resident that serves the state gets no less.
 - A peer that is pushed a join ahead of a backlog lacks some of its ancestors. Synapse has asked for those when another server built on them. The lab's stand-ins never ask, so that cost is not in these figures.
-- Peers that are all short of processors at once, as on one overloaded machine, pass for a slow link.
+- Peers that are all short of processors at once, as on one overloaded machine, pass for a slow link while that lasts.
 - In a model, a link that suddenly falls to a third takes up to 40 s to get its queue short again.
-- A delegate that falsely says that it is at work holds a share for 49 s, where a silent one does for 12.
+- A witness that falsely says that it is at work holds a share for 49 s, where any other delegate does for 12. It could as well say that it had delivered, which takes longer still to find out.

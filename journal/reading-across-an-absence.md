@@ -20,6 +20,7 @@ Only the last was built.
 ## The choice
 
 An absence withholds the rows between the end of the user's last stay before it and the absence itself. So whoever was there keeps what they could already read, and a user who had left early gains nothing by coming back.
+A page of `/messages` ends before such a row, and one that would begin there waits as long and is then empty, as at any other gap. It used to get the 503 at once, in one run of the audit in six.
 A user who is out gets 404, since nothing will change for them. A sync passes over such rows, which it meets only when it looks for redactions and sticky events: one room must not fail it.
 
 The hold ends when the gap closes, expires or is given up as lost. Lost is what a refusal looks like too, and peers refuse us once the visitor has left. So a loss opens nothing to a user who is out, and is forgotten at our next join.

@@ -47,3 +47,4 @@ seeds that never ended (`d04dcfb`).
 
 Yes. The price is the last line of the table: a common word costs a thousand times what it would in a real index, because a whole block is read for each match.
 There is no stemming, only prefixes, and results are ranked within what one request covers and not over all of history.
+[Later work](reading-without-scanning.md) made a block cheaper to read, and has a search stop counting sooner.

@@ -395,8 +395,78 @@ The machine was shared, so these are small too.
 | with [attested changes](attested-changes.md) | 71000000..71000150, each with `liar`, `visibility` and `join-rules` | 1 |
 | with its later rules too | 72000000..72000030, each with `lost-keys` | 1 |
 
+Each plot was later played in six schedules at `74815e76`.
+
+| seed | failed | what happened | what became of it |
+|---|---|---|---|
+| 70000087 | 5 | After a rejoin, `/messages` forwards got 503. The absence had been fetched, and the task that fetches it had ended. Then its gap opened again, probably for a latecomer's old events. A page that met a withheld row fetched nothing, so only a scroll backwards could have ended that. | Mended: such a page fetches the absence itself. |
+| 71000107 | 5 | A join lost to a join rule. Its user then changed their name, and spoke. Both were set aside, and Synapse would soft-fail both. But in the check's resolution the change of name outlasted the join that it cites, so the check took the sender for a member. | The server is right (P1). The check now leaves out a change of name that no other server has cited. The plot then failed on a newcomer that had fetched that branch backwards, so the check also adds the message's ancestors and leaves out its descendants. The join must still lose by the oracle. |
+| 72000010 | 6 | The founder died. The latecomer's resident had never had its key, and lacked its last power levels. The latecomer could not verify them either, and flagged its state. | The server is right (P3, ruling 32). With `lost-keys` a flagged latecomer may now lack the very events that its members may lack, and nothing else. |
+
+## With the engine's assertions
+
+All ran on debug builds, on a shared machine. No [assertion](invariants.md) fired.
+
+| seeds | failed |
+|---|---|
+| 73000000..73000150 | 0 |
+| 74000000..74000250, each with `liar` and `visibility` | 1 |
+| the usual 300 | 0 |
+| from 75000000, stopped after 200 to 300 | 2 |
+
 | seed | what happened | what became of it |
 |---|---|---|
-| 70000087 | Late in the audit a member's `/messages` got 503, since an absence was being fetched again. The founder was dead. | Not traced. |
-| 71000107 | A message stayed hidden whose sender's join had lost to a join rule. | Probably P1, which the check misses because it resolves a change of name that was set aside. Not changed. |
-| 72000010 | The founder died, and a latecomer without its key had other power levels than the oracle. | Probably P3, for which the latecomer's check has no excuse. Not traced, and so no seed draws `lost-keys` yet. |
+| 74000130 | A user read past their ban, whose sender the resident had hidden. | [Mended](attested-changes.md#our-own-users-ban-by-a-moderator-whom-the-resident-hid). It passes in six schedules. |
+| 75000204 | An invited user joined and spoke. One server set the message aside as coming from outside the room, and never showed it. | Not traced further. It fails in two schedules of six at `74815e76` too. |
+| 75000009 | It was killed, probably at its limit of CPU. After a flood and the founder's death, servers keep asking for states that nobody knows. | Not traced. It is slow at `74815e76` too, and the assertions are not among its costliest functions. |
+
+## A seed that goes two ways
+
+At `74815e76` seed 20 has two traces, in about equal shares. They part in one server's turn, soon after it has joined again with a restored disk. Both still occur with each of these:
+
+- the same folder and the same core;
+- no randomization of addresses;
+- no `/dev/urandom`, which is opened once;
+- no `/proc/uptime`, which retention reads at each start.
+
+The cause is not found. One guess is left untried: a thread that ends gives up the baton before the C library has freed its stack and its memory. So later addresses depend on real time, and some libraries seed hashers or choose locks by address.
+
+It did not recur at `d8dbd7d2`: seeds 20 and 132 each had one trace in four runs. With the fixes up to `f7351a90` the usual 300 each had one in two runs. So nothing was changed. Reading gave two places where an address decides, and neither is shown to be the cause:
+
+- `parking_lot` hands a contended lock straight to its waiter if a random time of under 1 ms has passed since it last did. The generator is that of a bucket, which the lock's address chooses.
+  That would give just two traces. Four seeds had 48 to 198 wake-ups by that library, of locks and condition variables together. To move the clock on by 1 ms after each would take the choice away.
+- `ahash` seeds each cache's hasher by an address, which chooses an entry's shard. The simulator's rooms hardly fill a cache. `ahash::random_state::set_random_source` would fix the seed.
+
+## Two seeds traced
+
+Both were played on the debug build of `d8dbd7d2`.
+
+**75000204** fails in 6 schedules of 12, and we traced the one numbered 2.
+
+1. A rejoin lost to a join rule, and with it the invite that this user had sent. The invited user joined and spoke on the losing side. Every other server set both aside, as ruling 3 says.
+2. A hostile member sent a message that cited this branch and an invented parent. It is a member, so the branch now counted, and the invited user's join won.
+3. Nobody could tell the state before that message. The join of `s2` lay on another branch, so it was not seen to have been there, and yet seemed to have been. Such a server [is given nothing](bugs/a-message-without-a-state-was-withheld-or-stripped.md), since it might keep a stripped copy for good.
+4. So `s2` asked in vain for an hour. Nothing else led it to the branch, which stayed set aside. Its state lacked that join and was flagged as contested, and the message stayed hidden.
+
+The check is right, and is unchanged. A stripped copy would give `s2` the message's parents, and a Wade server goes on seeking the content. But its clients would be shown a blank message, where that may never be proved to be owed.
+The cure seems to be an answer that gives the parents and is never shown. It is not built, and an expected failure shows the third step.
+
+**75000009** passes on that build, within its limit of CPU. Three servers ask for the states of a flood that a dead founder alone could tell, about 40 times a minute each, for the whole hour. That is a cost and no wrong answer, and is unchanged.
+
+## A ban that counts only on its target's server
+
+Seed 95 on 3146b44b broke `saved`: the room counts `@ada:s2` in, and her own server does not. It is not fixed, and is listed in `KNOWN_FAILURES`.
+
+- At 37 s the room's creator on s0 bans her. The ban reaches s2 and its parent reaches nobody. At 56 s s0 dies for good.
+- At 229 s s5, which has gone back to an old disk, refuses s2 the state before the ban with 403. So s2 [judges the ban by its own state](bugs/a-ban-whose-parent-we-missed-never-counted.md), and is out.
+- It passes the ban on, and answers the others' requests for that state. They keep the ban waiting for the rest of the hour. The log does not say why. It fits P8, by which a change with no way back to the graph does not count.
+
+The rule that obeys is older than this round, whose changes have only dealt the seed anew.
+The plot fails in 1 schedule of 48 on this build, and in 1 of 48 at `d8dbd7d2`. There the one numbered 15 has the same 403 from s5, and the ban counts 5 ms later.
+Ten runs of seed 95, from two builds of this code and on 1 to 32 cores, had one trace.
+
+| a cure | why it was not built |
+|---|---|
+| Obey only the 403 of a server that has the ban. | Nothing shows that of a plain server. And s0 itself could have refused and then died, with the same end. |
+| Let the others count a removal on the word of its target's server. | It changes whose word decides a state, and needs its own sweeps. |
+| Have a server that is out by such a removal sign a leave on the room's heads, as for a user who is counted in though we thought them outside. | It looks the cheapest, and the membership would then differ only in name. Not tried. |

@@ -9,7 +9,7 @@ The decisions have their own files: [derived states](derived-states.md), [disput
 ## Rows that stay
 
 A reader who wrote none of the code checked each reason. Three did not hold as first written, and what could be cured of them is now among the unfinished rows. All are among [the limits](../docs/design.md#the-limits), and those that had an expected failure now have a test of the outcome.
-The last four came later, and have had no such reader. The very last is among the known issues instead.
+The last six came later, and only the hand-over has had such a reader. The last three are among the known issues instead.
 
 | outcome | why no rule can do better |
 |---|---|
@@ -36,17 +36,20 @@ The last four came later, and have had no such reader. The very last is among th
 | A later Synapse rejects a redacted restricted join in version 8. | That version's rules demand it. [Wade servers now agree](bugs/a-redacted-join-in-version-8-splits-the-members.md). |
 | The resident can show an invented user's receipt under partial state. | Complement demands its omitted members' receipts. [Others' now wait](receipts-under-partial-state.md). |
 | A redaction in purged history stays undone after an early import, if Synapse's database is gone. | No copy of it is left here. [All other rows that early builds hid are mended](bugs/an-import-undid-redactions.md). |
+| If we join again past a gap before the resident has taken our last messages, our next ones do not descend from them. | To cite them would merge the stale state into the new one. To wait would let a resident that never takes them keep the room cut off ([more](derived-states.md)). |
+| Without a notary, history that a dead moderator's setting had shared is closed if today's setting is stricter. | A setting without a key may be forged, and opens nothing (ruling 32). A notary cures it. |
 
 ## Rows that are unfinished
 
 | | what is left |
 |---|---|
-| Walks that end at a bound | `Descent::TooLong` opens nothing, but still reaches its callers. `MAX_REPLAYED`, `ASKED_FOR_AN_ACL`, `MOST_FETCHED`, `FEWEST_ASKED` and three uses of `MOST_DERIVED` [still decide](beyond-the-bounds.md). |
+| Walks that end at a bound | `Descent::TooLong` opens nothing, but still reaches its callers, and three uses of `MOST_DERIVED` [still decide](beyond-the-bounds.md). An expected failure shows one. `MAX_REPLAYED` and `MOST_FETCHED` are gone, `ASKED_FOR_AN_ACL` is the size of a round, and `FEWEST_ASKED` is ruling 26 itself. |
 | Guessed states | They are gone after our join. Beside it they remain, and settle by a timer. |
 | A witness's list of servers | It is asked for once, just after the join. |
 | A slow clock's message that misses a sync | [Closed](the-first-screen.md#history-ends-at-the-offer) for a first join through a Wade resident, down to the first screen's depth and for as long as the feed lasts. A plain resident names no end of history, and after a rejoin none is used. |
-| Redactions | [Three ways to miss one of state are closed](withheld-state.md). A member's name from before an unfetched absence is still shown, and so is what a resident gives whole because it has missed the redaction. |
-| A write that the disk drops unnoticed | The old page is whole and valid, but a tree of checksums would show it. That is a cost, and no impossibility. |
+| A redaction of state that crossed a removal | It is [void however long the fork](beyond-the-bounds.md#a-removal-far-from-a-redaction), unless a server has fetched either event as history. There the walk still ends after 1,024 events. |
+| Two ways to miss a redaction of state | Both were left since a plain server tells only by its whole state. A second reader refuted that, and [both are now cured](withheld-state.md#through-a-plain-resident) for states of up to 10,000 entries and for the room's settings. Members' names remain: in a larger state, and where the resident has missed the redaction. |
+| A write that the disk drops unnoticed | The old page is whole and valid, but a tree of checksums would show it, as ZFS and Btrfs have. That is a cost, and no impossibility. An expected failure shows it. |
 | Messages that never reached a dozen plain peers | [It did not recur](what-was-withheld-is-still-owed.md) in six runs. Three losses with the same signs are fixed. |
 
 ## What the fixes broke
@@ -81,3 +84,12 @@ The stories and the tests against Synapse are not in `cargo xtask quick`, and no
 | full state, worst | 23.3, 18.7, 18.0 s | 19.8, 18.0, 18.4 s |
 
 In each pair of `lone-join` the first screen came sooner, and full state 1 to 2.5 s later, for more CPU and memory. Neither change was traced to its cause. The first run waited longest for the machine, which may flatter its pair.
+
+## The cases and Complement, two rounds later
+
+The reviews' 300 cases were played whole against `74815e76`, four at a time on a busy machine. 297 hold, four of them only after nginx, Caddy and PgBouncer had been installed.
+One breaks, and is the limit of a message's redaction that crosses a demotion. Two cannot run. One sends an event that is now refused. The other restores without a ledger and expects its session to live, and holds with `--keep-sessions`.
+
+Complement's faster joins still pass, 56 of 56. Of its other tests 181 passed on `b3c26a5b` and 179 on `8404590a`, where 185 did, and the goal was 183. Both builds were unoptimized, and the machine's load was about 100.
+[Four](../docs/clients.md#complement) ask for something that Wade has since chosen not to do. Two more lost a race in the second run, as their logs show.
+To pass `TestJoinFederatedRoomFailOver` we would have to stop asking a named server for its key, and so could not check the resident's list of servers with it.

@@ -150,10 +150,25 @@ The screen may not pass such an event, and the feed then dropped it. The rest wa
 
 An end-to-end test holds one author's key until the feed has given up, and lets no backfill through. No storm has been run since, and the logs do not say why backfill took 100 s or failed for three of the eight.
 
+### Senders that stall
+
+In the first full-size `storm-among-the-slow` (seed 99103) half of the first screens took over 12 s, and the last 151 s. A tenth of the live servers stall or crawl there, and so does the notary. The logs show two causes.
+
+**The feed took no second-hand key.** It brings news too, for which none may count, so its screen ended before a stalled sender's event for good. Backfill may take such a key, but it fetched the page again, and then each sender's member events a step at a time.
+In a small run with two mute senders that page was verified after 2.1 and 2.8 s, and had its rows after 3.7 and 10.5 s. The feed had brought those member events already.
+So the witnesses are now asked for the keys while the owners have their last second, and what is still keyless and older than the join is then stored as a page of backfill would be.
+An end-to-end test hung without that, and a small run keeps all promises with it. Its gain has not been timed, and no storm has run on it.
+
+**The resident itself lacked events,** probably for want of the same keys. Its offer then names no screen, which seems to have been so for 17 of the 50, with most of the slowest among them.
+Each of their pages [left out a branch](the-order-of-history.md#a-branch-that-a-page-leaves-out), so other members were asked in turn, up to 78 times. That is not mended. An offer could name a screen in spite of a parent that is lacking, if that parent were news when it came.
+
+Thirty-four newcomers were heard late. Most waited 0.4 to 3 s, and two 7 s, for [their coordinator to take the message in](before-the-rush.md#in-a-storm), and nearly all had the same coordinator.
+Those of 97 to 148 s had been shared out within 3 s. Whether their drawn peers were among the stalled is not traced.
+
 ### What is left
 
-- A lone newcomer now converses when it is heard, after about 1.5 s. The answer to `send_join` still takes 0.3 s of slow start, and 0.13 to 0.19 s to be checked and stored, both within the rush. Sending it sooner is not built.
-- A rejoin, and a join through a plain resident, have no first screen. A plain resident's could be had by `/backfill` beside `send_join`, since the IDs prove the depths before any key is here.
+- A lone newcomer now converses when it is heard, after about 1.5 s. The answer to `send_join` has since been [sent sooner](before-the-rush.md).
+- A rejoin has no first screen. A plain resident's is since [had by `/backfill`](before-the-rush.md#through-a-plain-resident).
 - If the last event of older history is dated after our join, a page that has it still waits for backfill.
 - A request for a page makes some fourteen trips to the store's threads, and in the rush each can take 0.1 s.
 

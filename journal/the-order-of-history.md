@@ -132,6 +132,9 @@ A scroll among dead servers goes on without an event in most pages, and a pass o
 In `censors` (seed 8107) a server that was out of the room had gone past a hundred lost events, down to the room's creation. After a rejoin one page brought 77 of them. That settled the gap, whose goal was still
 the row where the loss began, and a later scroll had those 77 after 284 of their ancestors. A page that ends deeper than the one before now leaves the gap unsettled until history is down there again.
 
+Old events that had come as news were left out of that pass, since they have no row in the gap. Backfill reached them from our store while their descendants were still lost, and those then came before them, by way of the state.
+That fits the audit's `outsiders` (seed 110105), whose records were gone. Such an event's depth now counts as reached, and the pass also goes over the rows that have been moved into the gap.
+
 ## What a first scroll cannot know
 
 A page is given before the pages below it have been fetched, and in a room of millions of events it must be. If an event in it has a descendant that nobody has named to us yet, the page

@@ -17,7 +17,7 @@ Mending them case by case had not lowered the rate at which new ones were found.
 
 Of the 101, 84 are fixed, 2 have become limits, 8 are partly open, and 7 are open or could not be reproduced.
 A row became a limit only after a reader who had not written the code confirmed two histories that look the same. That was refused for W7, W76, W77, W105 and W107,
-where more work or more patience would tell the histories apart. P1 to P12 are the [design's grounds](../docs/design.md#what-no-server-can-do).
+where more work or more patience would tell the histories apart. P1 to P12 are the [design's grounds](../docs/design.md#the-limits).
 Many of those have since [become bugs again](bugs/checks-excused-fixable-bugs.md).
 
 | row | family | what happened | outcome | test |

@@ -9,7 +9,7 @@ closed them to earlier ones (W31). With honest peers our own state, standing in 
 
 ## What is stored
 
-Each event's record has its *grounds*, and one function sets them from its parents' (`engine/readers/grounds.rs`). Verdicts still go by the best state that we have. Who reads goes by `state_for_reading`.
+Each event's record has its *grounds*, and one function sets them from its parents' (`engine/judge/grounds.rs`). Verdicts still go by the best state that we have. Who reads goes by `state_for_reading`.
 
 | Option | Why not |
 |---|---|

@@ -15,7 +15,7 @@ asked. A witness is believed beyond a stranger only about the states at our join
 **What is believed** across a gap is decided in [view/told_states/across_a_gap.rs](../crates/wade-rooms/src/view/told_states/across_a_gap.rs):
 
 1. The peer's additions and their auth chains are replayed onto the states of the parents that we have, and again whenever
-   [another parent turns up](../crates/wade-rooms/src/engine/told_states/known_parents.rs).
+   [another parent turns up](../crates/wade-rooms/src/engine/told/known_parents.rs).
 2. They are also replayed onto our current state. If resolving the first result with our current state gives just that, the peer's word
    is harmless, and stands. Otherwise we take the second result. Neither keeps [an entry that our state forbids](bugs/a-forgery-rides-on-a-supplied-state.md),
    or lacks [what its own power levels follow](bugs/a-state-that-no-fork-has-undid-a-setting.md).

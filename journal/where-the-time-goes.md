@@ -7,6 +7,9 @@ Seventy servers of two cores each need more cores than one machine has, so each 
 1. At `ad743d86`, how do a newcomer's first seconds and its resync divide into computing, sending, disk and waiting, and why are the last ones last? Seed 99101.
 2. At `1ad068d4`, the first screen comes with the join, the state costs less and sending is paced. Does the same seed now keep `join`, and where does the time go? Then once more on a new seed, 99102.
 3. Those machines were of another kind, and newcomers took 100 MiB more. Is that the machines or the code? `ad743d86` runs on the same ones, with seed 99102.
+4. At `74815e76`, with the late key mended, does seed 99101 reach a verdict? And in which functions does a newcomer of a full storm spend its CPU? On one machine no clump of twenty meets 2,400 peers at the peak.
+5. The primer, cheaper pushes, faster chunks and the rules for starved servers each gained on one machine. Do they together, where fifty newcomers share two residents? Seed 99101 again, and then `storm-among-the-slow`, which has never run at full size.
+6. Three causes of that run's failure are mended: closed connections, the memory of waiting events, and keys for the first screen. Does the same seed now end? And does `storm` hold its gain on a new seed, 99104?
 
 ## Method
 
@@ -96,9 +99,91 @@ Eight servers on three machines had begun to read the present, which [costs an o
 Three first screens took 103 s or never came, [after a late key](the-first-screen.md#a-late-key-cut-the-screen-short). That is mended since, and no storm has run on the fix.
 The newcomers took 508 MiB at the median and 693 at most. On seed 99102 they had 392 MiB by the end of the load, against 374 on the old build, so most of that is probably the seed's.
 
+## The storm with the primer and cheaper pushes
+
+Seed 99101 ran at `74815e76`, and on a draft of `601370f9`. The draft has [the primer](before-the-rush.md), [cheaper pushes](what-a-pushed-event-costs.md), [the rules for starved servers](starved-servers.md) and a repair of the lab.
+None was run alone at this size. Each run had its own twenty machines with AVX-512 IFMA, and the import took 31 and 30 s on the first of them.
+
+**The first run is too slow by an unknown part.** The profiler that was to answer question 4 took two cores of five machines, and the host took up to 27% of others.
+And the lab passed all events between machines through one stand-in of each, which fell behind. That was also what had kept 28 stand-ins deaf for 200 s at `1ad068d4`. So the gain below is not all the server's.
+
+| seconds since the join was due | limit | `74815e76`: half | 90% | last | the draft: half | 90% | last | its long tail |
+|---|---|---|---|---|---|---|---|---|
+| The join returns | 0.5 | 1.54 | 2.34 | 4.12 | 1.10 | 1.55 | 2.13 | 0.6 |
+| The first screen | 0.5 | 1.77 | 3.66 | 6.88 | 1.16 | 1.89 | 2.39 | 0.5 |
+| A new message is read | 0.6 | 1.79 | 2.76 | 3.95 | 1.65 | 2.20 | 2.87 | 0.7 |
+| The message is heard | 1.07 | 2.92 | 4.29 | 8.80 | 2.17 | 4.09 | 6.08 | 2.0 |
+| Full state | 5.6 | 34 | 70 | 79 | 22 | 38 | 46 | 8 |
+
+Both runs broke `join` and kept the other four promises. At `74815e76` 23 newcomers were heard late. In the draft ten were, and nothing else was late.
+The median newcomer's CPU fell from 41 to 31 s, and the worst server's memory from 459 to 360 MiB. The room was level 22 s after the load, against 97.
+
+| the draft | lasted | computing | short of a core | in `fsync` | sending | receiving | waiting |
+|---|---|---|---|---|---|---|---|
+| Until it converses, the first 45 | 2.2 s | 0.82 cores | 49% | 13% | 19 Mbit/s | 21 Mbit/s | 30% |
+| the last 5 | 4.8 s | 0.80 | 55% | 11% | 12 | 20 | 31% |
+| From then until full, the first 45 | 20 s | 1.35 | 57% | 11% | 23 | 32 | 2% |
+| the last 5 | 38 s | 1.12 | 63% | 11% | 12 | 20 | 2% |
+| The two residents | 94 s | 0.79, 0.80 | 46, 31% | 8, 4% | 24, 16 | 8, 6 | 23, 24% |
+
+**Why the last were last.** Eight of the ten came in the clump of twenty. Their messages waited 0.7 to 2.2 s at the resident, which takes a message in before it shares it out to delegates, and was serving twenty joins, feeds and manifests.
+The other two were short of CPU themselves.
+
+The profile of the first run is flat. No function had over 4.2%: allocating, switching threads and copying came first, and then signatures.
+
+## The storm among the slow
+
+The same draft and machines, on seed 99103. It was this scenario's first run at full size, and **it failed**. The lab stopped it when a newcomer had been partial for 180 s, so it has no verdict.
+
+| seconds since the join was due | half | last | |
+|---|---|---|---|
+| The join returns | 1.47 | 2.69 | |
+| The first screen | 11.8 | 151 | |
+| The message is heard | 3.69 | 148 | 34 were late. |
+| Full state | 66 | over 180 | 11 never had it. |
+
+Every newcomer took 557 to 739 MiB.
+
+## Both storms at `5bba6475`
+
+The build also mends three causes of that failure: [a resident closed busy connections](starved-servers.md), [waiting events each kept hundreds of IDs](what-a-pushed-event-costs.md), and [the first screen waited for stalled keys](the-first-screen.md#senders-that-stall).
+These twenty machines had **no AVX-512**, the import took 25 to 44 s on them, and the host took about 40% of one. So neither run compares with those above.
+
+| seconds since the join was due | `storm`, seed 99104: half | 90% | last | among the slow, seed 99103: half | 90% | last |
+|---|---|---|---|---|---|---|
+| The join returns | 1.35 | 2.22 | 5.98 | 3.0 | 3.9 | 4.5 |
+| The first screen | 1.54 | 2.97 | 7.16 | 37 | 59 | 73 |
+| A new message is read | 1.90 | 2.75 | 6.67 | 5.8 | 7.6 | 8.7 |
+| The message is heard | 2.47 | 5.31 | 8.14 | 7.3 | 11.9 | 147 |
+| Full state | 30 | 49 | 63 | 104 | 168 | 173 |
+
+`storm` broke `join` and kept the rest. Seventeen were heard late, and five had their first screen late. The median newcomer used 40 s of CPU and 300 MiB. A message was visible everywhere after 6.3 s at the median, and 61 s at p99.
+
+**Among the slow, all fifty now reached full state, but every median is worse than in the draft's run.** Whether that is the machines or the code was not separated, which would take both builds on the same machines.
+Everybody was short of CPU: the residents 80% of the time, and a newcomer used 120 s of it until it was full. The median one took 575 MiB, and one was killed at 866.
+
+Three minutes after the load 226,000 deliveries were outstanding, so `saved` and `converge` are broken beside `join`. Four servers account for that: the dead one, two that were still taking events in during their audit, and one whose client lacked messages and joins.
+That last one may only have been behind, and is not traced. The final states of the 69 living servers were right.
+
+The likeliest cause of the CPU is known, and not mended. Behind a run of events whose keys stall, each further event waits for every one of them, and that walk is quadratic.
+
 ## On one quiet machine
 
-`ad743d86` and `1ad068d4` ran by turns on 32 cores without AVX-512, with seeds 99201 to 99203. A figure in bold broke a promise.
+`74815e76` and `601370f9` ran by turns on 32 cores without AVX-512, with seeds 99301 to 99303. Each had its own lab. The host was busy during the old build's third run.
+
+| | before | after |
+|---|---|---|
+| `lone-join`: converses | 1.46, 1.62, 1.89 s | 1.36, 1.38, 1.52 s |
+| full state | 15.3, 17.2, 18.6 s | 13.4, 13.4, 14.3 s |
+| the joiner's CPU in the whole run | 27.7, 32.6, 35.0 s | 25.7, 26.0, 27.6 s |
+| its memory | 317, 323, 319 MiB | 268, 268, 266 MiB |
+| `storm-small`: converses, worst | 1.36, 1.23, 1.33 s | 1.33, 1.42, 1.49 s |
+| full state, worst | 18.4, 21.6, 19.5 s | 15.4, 15.1, 15.8 s |
+| `mute-senders`: full state | 28.3, 29.2, 27.5 s | 23.5, 24.4, 26.5 s |
+
+One thing got worse. The last of `storm-small` converses up to 0.2 s later, probably since [the first ones' chunks now share the resident's link](before-the-rush.md#the-resync) with its join.
+
+Before that, `ad743d86` and `1ad068d4` ran by turns on 32 cores without AVX-512, with seeds 99201 to 99203. A figure in bold broke a promise.
 
 | | before | after |
 |---|---|---|
@@ -113,13 +198,43 @@ The newcomers took 508 MiB at the median and 693 at most. On seed 99102 they had
 
 Two things got worse. The joiner takes 15 to 30 MiB more, which is not traced. And `mute-senders`, whose link is slow, has full state 3 to 10 s later. Single runs point to pacing, which leaves some of a slow link unused.
 
+## At `b41fe913`
+
+[The large runs](the-large-runs-of-0.2.md) have every storm. This is the one at `d8dbd7d2` whose machines lost least to their host, seed 99101.
+
+| seconds since the join was due | half | 90% | last |
+|---|---|---|---|
+| The join returns | 1.08 | 1.41 | 1.67 |
+| The first screen | 1.31 | 1.77 | 2.29 |
+| A new message is read | 1.65 | 2.11 | 2.76 |
+| The message is heard | 2.10 | 2.76 | 3.40 |
+| Full state | 26 | 31 | 57 |
+
+Until it conversed, a newcomer computed on 0.87 cores, and was short of one for 57% of the time. The residents computed on 0.69 and 0.47.
+
+The release `9ad26035` and `b41fe913` ran by turns on 32 cores without AVX-512, with seeds 99501 to 99503. Each had its own lab. The host was busy during the release's third run.
+
+| | `9ad26035` | `b41fe913` |
+|---|---|---|
+| `lone-join`: the join returns | 1.21, 1.25, 1.09 s | 0.77, 0.81, 0.74 s |
+| speaks | 1.64, 1.55, 1.38 s | 1.46, 1.33, 1.45 s |
+| converses | 2.53, 2.62, **3.22** s | 1.46, 1.33, 1.45 s |
+| full state | 22.3, 22.4, 21.4 s | 12.6, 14.7, 13.8 s |
+| the joiner's CPU until then | 36.7, 37.7, 34.2 s | 21.2, 24.6, 21.7 s |
+| its memory | 290, 295, 298 MiB | 267, 267, 263 MiB |
+| `storm-small`: converses, worst | **3.78**, 2.91, **3.13** s | 1.46, 1.58, 1.39 s |
+| full state, worst | 16.7, 17.4, 18.7 s | 15.3, 16.2, 16.3 s |
+| `among-strangers`: speaks | | **5.9, 3.4, 4.4** s |
+| full state | not within the 150 s of any run | 51, 47, 49 s |
+| `mute-senders`: full state | it has no such scenario | 23.3, 20.7, 23.0 s |
+
+Time to speak is no better than the release's. The gain in conversing is all the first screen's.
+
 ## What stands in the way
 
-The median newcomer is 2.2 times from the limit in conversing, and 5.6 times in full state.
+In a storm the median newcomer is about twice from the limit in conversing, and five times in full state.
 
-- **CPU, still.** A newcomer uses 39 s of it until it is full, against a limit of 11, and gets 1.25 cores. Much of that is the room's own traffic, which goes on.
-  In `lone-join` at `ad743d86` a founder took 0.56 cores for 300 pushed events a second, which is 1.9 ms each. Its profile is flat: the room's writer 22%, system calls 18%, the allocator 9%, new connections 6% and signatures 6%.
-  The stand-ins are plain, so nearly every event comes in a transaction of its own.
-- **The pace of chunks.** A resident gives whole states 8 MB/s, and a newcomer waits 2 s for its first message. That alone puts full state at about 14 s.
-- **Being heard** did not change. It takes the 2,400 calls for our key, and [the answer to the join still comes behind their start](the-first-screen.md#what-is-left).
-- **A starved server** falls behind for minutes and grows. Nothing yet sheds its load.
+- **Senders whose keys stall** keep newcomers partial for minutes, and [can leave a state wrong](the-large-runs-of-0.2.md#among-the-slow). That comes first.
+- **CPU.** A newcomer uses 31 to 40 s of it until it is full, against a limit of 11, and gets 1.4 cores. [A pushed event still costs 1.4 ms](what-a-pushed-event-costs.md), and the profile is flat. So the tail is that of the slowest machine.
+- **The rush** of 2,400 callers for our key takes about a second of CPU.
+- **Discovery** triples the time until a newcomer is heard, which is not traced.

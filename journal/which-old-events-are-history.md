@@ -8,14 +8,14 @@ that is pushed under full state. [Three](bugs/backdated-events-were-shown-as-a-b
 
 ## The rule
 
-An event from before our join is *anchored* if our join descends from it, a member sent it, or a member's event descends from it (`backfill/anchors.rs`).
-One that is not anchored is held back while the current state shuts its sender out (`backfill/backdated.rs`).
+An event from before our join is *anchored* if our join descends from it, a member sent it, or a member's event descends from it (`timeline/anchors.rs`).
+One that is not anchored is held back while the current state shuts its sender out (`timeline/backdated.rs`).
 
 - A member is a user who is joined, or has left of their own accord. A user is shut out by a ban or a kick. So is one whom the state has never had,
-  if they came by a join rule that has since closed, or were invited or authorized by somebody who is shut out (`backfill/standing.rs`). In a closed room, so is one whose way in is over 64 events long.
+  if they came by a join rule that has since closed, or were invited or authorized by somebody who is shut out (`timeline/standing.rs`). In a closed room, so is one whose way in is over 64 events long.
 - A removal that reached us as news after the event says nothing against it, as with soft failure.
 - An event does not vouch for a parent whose sender its own state shuts out, because honest servers cite what they hide in order to merge it away.
-- For the same reason a later join [does not vouch](bugs/a-rejoin-showed-what-we-had-hidden.md) for an event that we have already hidden (`backfill/hidden_before.rs`).
+- For the same reason a later join [does not vouch](bugs/a-rejoin-showed-what-we-had-hidden.md) for an event that we have already hidden (`history/hidden_before.rs`).
 - A hidden redaction would not apply, and a user's own deletion must. So a redaction that is held back loses only a moderator's power.
 - A partial state does not say who is a member, so all this is settled in the commit that makes it full.
 

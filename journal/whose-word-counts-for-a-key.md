@@ -91,7 +91,7 @@ It also found two ways round the comparison with our state: to vouch for the tru
 So one and the same key must verify both, and nothing is taken in this way before the state is full.
 
 A server also no longer serves what it takes for a forgery, or holds only because some resident sent it.
-A dead moderator's use of power is still lost where no notary or witness has the key. The log says so, and it is P3 of [the limits](../docs/design.md#what-no-server-can-do).
+A dead moderator's use of power is still lost where no notary or witness has the key. The log says so, and it is P3 of [the limits](../docs/design.md#the-limits).
 
 These are fresh seeds with the twist `deaths`, and their failures of every kind. Other cures came with each build but the second.
 

@@ -35,8 +35,41 @@ The room refuses such a branch's events, or takes its newest on a told state, an
 The fork itself has expired here, so the walk cannot know it. It ends at a change of state that we had before the horizon, or at a message of our own. To ask a peer for each state event again would need no walk, but takes 180,000 requests in the large room.
 An old head that is merely our own expired past costs a walk to the last such event. A member can invent ancestors, so a walk ends after 5,000 pages, with a warning.
 
+## Members' names
+
+A join's answer has the room's settings and few members, and the resync fetches no event that we hold. So a name that was redacted during our absence was shown until that was fetched.
+
+| | |
+|---|---|
+| A request for the list of redacted entries | It needs a new extension, and the name shows until the answer comes. Asked of every witness it would also catch a resident that has missed a redaction, but each joiner in a storm would have all the room's redactions read. |
+| **The resident adds those entries to its answer** | Built. They come stripped in a witness's state, so the joiner needs no new code, and withholds them before its user is in. |
+
+The resident does so only for a Wade server that has been in the room and is out, so a first join costs one look-up. It reads the redactions since that server's last join, the latest 20,000 at most, and sends up to 500 entries that are older than its exit.
+
+## Through a plain resident
+
+A plain server's list of IDs is the same whatever has been redacted, so two ways to miss a redaction were left: one during our absence, and one that the resident has missed itself.
+A second reader proposed to ask `/event` for both. That suits only the second.
+
+| for our absence | |
+|---|---|
+| `/event` for each member that we hold | One request each, and Synapse answers ten a second. In a room with closed history every old event comes stripped, which proves nothing. |
+| `/event` for the names that a client is shown | `/members` shows them all, and each answer would wait for a peer. |
+| **The whole state again, if it has at most 10,000 entries** | Built. It is one request, of 18 MB at most by the large room's bytes for each entry. It comes before full state, and what is stripped in it is withheld by the rule above. If it fails, the resync goes on. |
+
+| for what the resident has missed | |
+|---|---|
+| Each witness's whole state | Every join through a plain resident would download the state several times. |
+| `/event` before full state | A dead witness would delay that, and one that lacks our join refuses or strips. |
+| **`/event` for the settings, once a witness has answered a comparison** | Built. It is at most a dozen requests to each, and usually two or three. A stripped answer withholds the setting, and the search decides as before. |
+
+A setting's own server is not asked. Synapse's `/event` strips the events of its erased users, and the search believes an author, so a room whose name such a user had set would have lost it for good.
+Nor is anybody asked after a join through a Wade resident, which has either been there or has asked in its turn. So the large room's join costs nothing more.
+
+**The price.** Any witness can now blank a setting until we have fetched the history since. Before, only the one that gave us the state could.
+
 ## What is left
 
-- A join's answer has the room's settings and few members, and the resync fetches no event that we hold. So a member's name that was redacted during the absence is still shown until that is fetched.
-  To see it sooner takes the whole state again, 324 MB from a plain peer. Between Wade servers a list of the redacted entries would do, and is not built.
-- A resident that has missed the redaction gives the event whole, and witnesses compare only IDs. It is shown until the redaction reaches us, which on an old branch takes a scroll.
+- In a state of over 10,000 entries, a member's name that was redacted during the absence is still shown until that is fetched, if the resident is plain. To see it sooner takes the whole state again, 324 MB.
+  So it is through a Wade resident that joined after the redaction, or beyond its 500 entries, and after a rejoin past a gap, when we never left.
+- What the resident has missed the redaction of is shown until that reaches us, unless it is a setting in a room with shared history. Each witness is asked once, so one whose answer fails is not heard on it.

@@ -4,7 +4,7 @@
 
 **The cause.** Re-authorization waited for every state that had been assumed, whether or not anything could rest on it.
 
-**The fix.** It passes over an old event whose sender the state at our join [shuts out](../which-old-events-are-history.md), and over such senders' events that follow it (`partial_state/passed_over.rs`).
+**The fix.** It passes over an old event whose sender the state at our join [shuts out](../which-old-events-are-history.md), and over such senders' events that follow it (`told/passed_over.rs`).
 They are pending when the state is full. If anybody else's event follows one, it goes back once and waits as before.
 
 **Tests.** `full_state_waits_for_what_a_banned_user_has_backdated_only_if_a_member_follows_it`, and the story `a_backdated_event_does_not_delay_full_state`.

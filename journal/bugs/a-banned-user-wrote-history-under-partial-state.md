@@ -6,7 +6,7 @@ and backfill also showed the whole chain of new messages that it cited. An outsi
 **The cause.** Nothing soft-fails under partial state, or in backfill. The state before each of those messages allows it.
 
 **The fix.** An old message is noted unless backfill has shown it to be an ancestor of our join, which nobody can become afterwards. A noted message is hidden if the full state at
-our join bans its sender, or has closed the room to a sender whom it lacks and whom nobody has let in (`backfill/backdated.rs`). It is shown after all if it proves to be an ancestor. So ancestry is now followed through an event that cannot be stored,
+our join bans its sender, or has closed the room to a sender whom it lacks and whom nobody has let in (`timeline/backdated.rs`). It is shown after all if it proves to be an ancestor. So ancestry is now followed through an event that cannot be stored,
 and from the state events at which backfill resumes after a lost one. At first this [hid true messages too](true-messages-were-taken-for-backdated.md).
 
 **Tests.** `what_a_banned_user_backdates_under_partial_state_is_not_in_the_history`, `what_they_truly_said_is_shown_though_backfill_comes_to_it_by_a_side_branch_first`,

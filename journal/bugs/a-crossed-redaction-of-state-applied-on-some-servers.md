@@ -6,7 +6,7 @@
 
 **The cause.** Ruling 25 kept every redaction that had been applied under full state. A server that got the demotion first never applied it.
 
-**The fix.** That holds only for messages. A redaction of a state event is void if the newest levels that do not descend from it forbid it, whichever came first (`backfill/redaction.rs`).
+**The fix.** That holds only for messages. A redaction of a state event is void if the newest levels that do not descend from it forbid it, whichever came first (`timeline/redaction.rs`).
 Clients are given the event again, and a server that has only a stripped copy seeks it whole. A re-authorization leaves such a redaction void, or redacted power levels would change form on every pass.
 
 **The tests.** `a_topics_redaction_that_crosses_its_senders_demotion_has_one_outcome_in_either_order`, `levels_whose_redaction_a_demotion_has_voided_count_whole_until_that_demotion_loses`.

@@ -8,7 +8,7 @@ had a supplied state. That could be the parent of our join, whose state it then 
 
 **The fix.** The state at our join is the witnesses' word (ruling 9), so nothing that it has or rests on is rejected by a state from further back, and no such state is carried forward to it. The exception is the few events from
 which we work that state out, since correcting those is how a witness or the whole history corrects it. Where history has expired or was imported, the first state that we keep takes its place.
-The rule is in [state_at_join.rs](../../crates/wade-rooms/src/engine/told_states/state_at_join.rs).
+The rule is in [state_at_join.rs](../../crates/wade-rooms/src/engine/judge/state_at_join.rs).
 
 **The tests.** Those in `tests/false_pasts.rs`, and the story `a_members_false_past_does_not_reject_our_join`.
 

@@ -5,7 +5,7 @@
 **The cause.** Resolution replays a kick before all joins, so any join that the kick does not follow undoes it, if the join rule admits the user. We cannot avoid signing two joins, since a resident may truly fail.
 
 **The fix.** A kick or ban of one of our users is noted as it enters the graph, whether or not it wins, and until that user asks to join. If the full state has another join of theirs in its place, we sign
-their leave in the same commit ([kicks.rs](../../crates/wade-rooms/src/engine/send/kicks.rs)). We do not if that join follows the one that the kick ended, or is dated after both. Nor do we
+their leave in the same commit ([kicks.rs](../../crates/wade-rooms/src/engine/outbox/kicks.rs)). We do not if that join follows the one that the kick ended, or is dated after both. Nor do we
 unless the present state allows the kick, so nobody gains a power that they lack, and a user whose kick has lost to a demotion is simply back.
 
 **What failed.** At first the join had to follow the kick itself. Then a user who had come back left again when a second kick from the same stay turned up with a later date. And one whose change of profile

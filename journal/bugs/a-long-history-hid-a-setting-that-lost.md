@@ -39,6 +39,26 @@ All that needs to know where our users have been, and a plain resident's partial
 A Wade resident omits none of our users, so nothing is asked of it. A resident that passes on no keys has us wait.
 The tests are `after_a_lost_database_partial_state_opens_no_secret_that_a_former_user_heard`, the same `after_a_reinstallation_…`, and `a_stored_secret_that_a_former_user_heard_stays_one_if_nobody_tells_its_state`.
 
+## An invite before a raid
+
+In one run of `raid` (seed 84011) the invited newcomer held twenty honest messages and did not show them. Its own first message was among them.
+
+An invite counts as a stay, and this one is older than the raid. With a hundred servers sending, about two events in three begin a branch of their page. Each costs a `/state_ids` of 85 ms,
+so a page takes 8 s. The newcomers that were not invited asked for none.
+
+That run's history is gone, so the rest is inferred from its log. The audit's first page ended after three backfills, as one does at an event that backfill has yet to place. The second waited for that place,
+which may take 2,000 events. The audit ended 90 s after that request, which is when the lab's client gives up, and backfill was still advancing. `page_back` takes a failed request for the end of history, and records no failure.
+
+| run of that seed, on eight busy cores | states that the invited newcomer asked for | |
+|---|---|---|
+| the one that broke `saved` | 1,151 in 108 s | |
+| an earlier build | 4,288 | The audit was stopped after 390 s. |
+| a later build | 2,018 in three minutes | The first page had everything back to the join. Each later one had about 300 events, and took 20 to 26 s. The audit was stopped. |
+
+Our first guesses were the rows that are moved in history order, and verdicts on messages that crossed their bans. But bans and honest messages were asked about too, and all of one server.
+
+This is not mended. A Wade peer can tell many states in one answer (`states_before`), which would make it one round trip for a page. A page could also end after a fixed time, and the audit should record a request that fails.
+
 ## What is left
 
 A peer can give us the content against the rules. It could as well tell a false state, or publish the message.

@@ -5,7 +5,7 @@
 **The cause.** A redaction was weighed once, against the power levels that were current when it came.
 
 **The fix.** When the levels change, the room goes back from its heads to where the change descends from everything, and weighs the redactions on the way again
-(`backfill/crossed_redactions.rs`). Each meets the newest levels that do not descend from it, as in [backfill](../authorizing-history.md). A gap decides nothing until it is filled. The next sync is `limited`.
+(`timeline/crossed_redactions.rs`). Each meets the newest levels that do not descend from it, as in [backfill](../authorizing-history.md). A gap decides nothing until it is filled. The next sync is `limited`.
 
 **Tests.** `a_redaction_that_crosses_its_senders_demotion_is_void_unless_full_state_has_applied_it`, `a_demotion_behind_a_gap_voids_no_redaction_though_it_proves_to_have_crossed_one`.
 

@@ -4,7 +4,7 @@
 
 **The cause.** Backfill took every ancestor of a join for true history, even one that we had soft-failed or held back. But honest servers cite what they hide, in order to merge it away.
 
-**The fix.** An event that an earlier participation hid, because its sender had been put out, does not count as an ancestor of a later join (`backfill/hidden_before.rs`). It is
+**The fix.** An event that an earlier participation hid, because its sender had been put out, does not count as an ancestor of a later join (`history/hidden_before.rs`). It is
 [held back](../which-old-events-are-history.md#the-rule) when backfill comes to it, or when news brings it into the graph again. It is still shown if a member built on it before hearing of the removal, or if its sender is back.
 Under partial state, anybody whom our last full state does not keep out counts as a member, since they may have joined while we were away.
 

@@ -7,7 +7,7 @@ before the join that came back, if we returned twice, or if an invite had taken 
 and each path that a membership could take needed a case of its own.
 
 **The fix.** We note only the rows of the messages that soft-failed while their sender was out. Each row has the state in force when it came. So one function in
-[senders_who_were_out.rs](../../crates/wade-rooms/src/engine/receive/senders_who_were_out.rs) can compare the membership that the message cites, the one that hid it, and the present one:
+[senders_who_were_out.rs](../../crates/wade-rooms/src/engine/timeline/senders_who_were_out.rs) can compare the membership that the message cites, the one that hid it, and the present one:
 
 - If the stay that it cites had ended, that end must have lost in resolution, and its sender be joined. After our return we must have seen it lose, since a resident may merely lack it.
   They may have left and come back beside a removal that has lost, but not beside a leave of their own.

@@ -7,8 +7,10 @@ A profile of the waiting sync showed `is_recounted` and `timeline::read`, and a 
 The 2^40 unused numbers up to the new one became their backlog. That is counted 3,000 rows at a time, and each part wakes the user's syncs to count the next, so one core was busy until a restart or a read receipt.
 With a keyword that the index cannot look up, the first sync walked all those numbers before it answered.
 
-**Fix.** What was counted in an earlier participation is dropped, and counting begins at the new join. It did so already after a restart, and for the user who made that join.
+**The first fix** dropped what was counted in an earlier participation, and began at the new join, as a restart had always done. So what a user had not read before the gap was no longer counted, nor pushed.
 
-**Test.** `unread_messages_are_counted_from_our_new_join_for_a_user_who_stayed`.
+**Fix.** A stay now begins at the user's own join, in whatever participation. The rows of each are evaluated by themselves, and the backlog has a range for each.
 
-**Cost.** What such a user had not read before the gap is no longer counted, nor pushed if it had not been yet. To keep it across restarts too, the backlog and the searches for mentions would need a range for each participation.
+**Tests.** `what_was_unread_before_a_gap_stays_so_after_our_new_join_and_a_restart` and `the_unused_rows_between_two_participations_are_not_walked`.
+
+**Cost.** After a restart, up to 10,000 events are evaluated for each participation that has unread ones. From before the latest, `/notifications` lists only the unread.

@@ -7,7 +7,7 @@
 **The cause.** Its join cited a message with an invented parent, and the resident told a state there with two forgeries that their own auth events allow. A witness's omission removes nothing.
 The newcomer fetched the history, which rejects both. But the history replaced only the states that it gives whole, and behind an invented parent it gives none.
 
-**The fix.** A state event that its derived state forbids is taken out of every state that stays told, with all that rests on it (`told_states/from_creation.rs`). Their slots get what they had before that event, and the witnesses are heard again.
+**The fix.** A state event that its derived state forbids is taken out of every state that stays told, with all that rests on it (`told/from_creation.rs`). Their slots get what they had before that event, and the witnesses are heard again.
 The event also gets its verdict in the graph, so that no witness can add it again.
 
 **The test.** `what_the_history_rejects_leaves_a_state_that_was_told_behind_an_invented_parent`.

@@ -6,7 +6,7 @@
 
 **The cause.** The frontier was cut to 500 events, so that parents which nobody serves would not pile up.
 
-**The fix.** The rest wait on disk, in a queue (`backfill/overflow.rs`). They return when the frontier has room, and change places with it when nobody serves it.
+**The fix.** The rest wait on disk, in a queue (`agenda/overflow.rs`). They return when the frontier has room, and change places with it when nobody serves it.
 
 **The tests.** `a_history_that_is_wider_than_the_frontier_is_shown_whole` and `branches_that_nobody_serves_do_not_keep_the_others_from_their_turn`.
 

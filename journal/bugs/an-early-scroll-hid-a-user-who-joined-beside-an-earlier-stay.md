@@ -7,7 +7,7 @@ its first return had their joins shown, but their messages from that time stayed
 A full current state would have said otherwise, but somebody scrolled while it was partial. The end of a resync does not go over the gap of a participation that ended under full state.
 
 **The fix.** A scroll under partial state notes each message that it hides for that reason. The commit that makes the state full judges them again
-([unknown_senders.rs](../../crates/wade-rooms/src/engine/backfill/unknown_senders.rs)). One is shown if its exact state allows it, or else if both estimates do: that by the join before which it lies, and that by the latest join.
+([unknown_senders.rs](../../crates/wade-rooms/src/engine/history/unknown_senders.rs)). One is shown if its exact state allows it, or else if both estimates do: that by the join before which it lies, and that by the latest join.
 The first knows whether the join that it cites has lost, and the second whether its sender was banned or muted on their own branch. The second never suffices, even if a witness has corrected its state. It is still [held back](../which-old-events-are-history.md#the-rule) like any other.
 
 To go over every earlier gap would cost the whole history at each return, and would overrule what peers had disowned.

@@ -5,7 +5,7 @@
 **The cause.** To keep a member from [undoing what had counted](a-late-key-undid-what-had-counted.md), a citer kept its stand-in wherever the real event would reject it. So its verdict depended on when the key came.
 
 **The fix.** That exception is gone: once the real event is here, its citers go by it. The member is stopped earlier instead. Without a witness that has the missing event,
-a change of state gets a stand-in only for power levels or join rules, which take a moderator's key (`may_do_without` in `receive/auth_substitutes.rs`).
+a change of state gets a stand-in only for power levels or join rules, which take a moderator's key (`may_do_without` in `judge/auth_substitutes.rs`).
 
 **Tests.** `an_event_falls_if_the_one_that_it_cites_proves_to_be_rejected`, `a_message_falls_if_a_late_event_forbids_it`, and `any_keys_that_come_late_leave_no_trace`, which again withholds any change of state.
 

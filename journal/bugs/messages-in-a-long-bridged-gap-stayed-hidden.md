@@ -4,7 +4,7 @@
 
 **The cause.** Those messages soft-fail against the bridge's state. They were tested again when the gap was filled, but not if it had over 1,000 events.
 
-**The fix.** [The walk back](../../crates/wade-rooms/src/engine/receive/filled_gaps.rs) goes on over as many turns as it needs, and outlasts a restart.
+**The fix.** [The walk back](../../crates/wade-rooms/src/engine/timeline/filled_gaps.rs) goes on over as many turns as it needs, and outlasts a restart.
 
 **Test.** `a_message_deep_in_a_bridged_gap_is_shown_though_its_sender_has_left_and_we_restart`.
 

@@ -6,7 +6,7 @@
 cited it as an auth event could not even be stored.
 
 **The fix.** Once the room has full state, a peer's state is used without the events that no key verifies, with our own entries in their slots
-(`peer_client/unusable.rs`). An event that cites one is stored as if it cited our entry, if that allows it (`receive/auth_substitutes.rs`). Three witnesses
+(`peer_client/unusable.rs`). An event that cites one is stored as if it cited our entry, if that allows it (`judge/auth_substitutes.rs`). Three witnesses
 are first asked for a better copy, and its server has 20 s in which to come back. The event is still sought, and the state is derived again when it comes.
 
 We thought of storing the event as a rejected one. But state resolution relies on no accepted event having a rejected one in its auth chain,

@@ -4,7 +4,7 @@
 
 **The cause.** Redaction strips `invite`, which then is 0. The later server had only that form, and the earlier one went by what was sent.
 
-**The fix.** While a redaction of power levels is in force, an event passes if either form allows it, and the log is authorized again from those levels (`receive/redacted_levels.rs`).
+**The fix.** While a redaction of power levels is in force, an event passes if either form allows it, and the log is authorized again from those levels (`agenda/redacted_levels.rs`).
 We did not go by the redacted form alone: a later change that keeps `invite` can fail against it, so one redaction could have rejected all that the room had built since.
 
 **Tests.** `what_redacted_power_levels_allow_counts_whichever_comes_first`.

@@ -4,7 +4,7 @@
 
 **The cause.** Such events are [shelved](an-expired-backlog-kept-its-senders-quota.md), which gave the quota back, and nothing else counted them.
 
-**The fix.** The shelf has a quota for acknowledged events, as large as that for pending ones (`receive/shelf_quota.rs`). It is saved, and is given back when an event gets a row or expires.
+**The fix.** The shelf has a quota for acknowledged events, as large as that for pending ones (`agenda/shelf_quota.rs`). It is saved, and is given back when an event gets a row or expires.
 What does not fit stays pending, so its sender is refused once that quota is full too.
 
 **Tests.** `what_a_member_pushes_behind_parents_that_never_come_stays_within_its_quota`, `shelved_events_give_their_share_back_once_they_are_in_the_graph`.

@@ -4,7 +4,7 @@
 
 **The cause.** Only 32 are sought for each server, and one that lost its place was forgotten.
 
-**The fix.** It [waits](../../crates/wade-rooms/src/engine/receive/holes.rs) for a place that falls free. At every fourth review one also takes the place of a hole that has not been found.
+**The fix.** It [waits](../../crates/wade-rooms/src/engine/base/pending/holes.rs) for a place that falls free. At every fourth review one also takes the place of a hole that has not been found.
 
 **Test.** `every_hole_that_a_server_has_left_is_sought`, `holes_that_nobody_fills_take_turns`.
 

@@ -5,7 +5,7 @@ the creator's name, under a key that nobody has. It then listed them as the stat
 
 **The cause.** Unproven events were stored from any answer to a join, and any state that a peer supplied could then hold them.
 
-**The fix.** Both are decided in `engine/partial_state/unproven.rs`. `takes_unproven` lets them in only while a participation begins, and in our own
+**The fix.** Both are decided in `engine/judge/unproven.rs`. `takes_unproven` lets them in only while a participation begins, and in our own
 name only if we have never had the room's full state. `without_unlisted` takes those that the state at our join does not rest on out of every other
 supplied state, with all that cites them. An event is now unproven too if only its supplier lists its key, or if we know its server and not that key.
 

@@ -9,7 +9,7 @@ use std::{
 use ruma::{OwnedUserId, UserId};
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::value::RawValue;
-use wade_graph::ServerAcl;
+use wade_blocklist::Blocklist;
 use wade_store::{Batch, Result, Store, accounts::NOTICES_LOCALPART};
 
 use crate::{
@@ -25,27 +25,35 @@ pub struct IgnoredUsers {
     users: Arc<BTreeSet<String>>,
     blocks_invites: bool,
     sender_of_notices: Option<OwnedUserId>,
-    servers: Arc<ServerAcl>,
+    servers: Blocklist,
+    /// That of `servers` when this was read.
+    revision: u64,
 }
 
-/// The operator's lists do not change while the server runs.
 impl PartialEq for IgnoredUsers {
     fn eq(&self, other: &Self) -> bool {
-        self.users == other.users && self.blocks_invites == other.blocks_invites
+        (&self.users, self.blocks_invites, self.revision)
+            == (&other.users, other.blocks_invites, other.revision)
     }
 }
 
 impl IgnoredUsers {
     /// This blocks. Nobody can ignore themselves, or their server's notices.
-    pub fn read(store: &Store, user: &UserId, servers: Arc<ServerAcl>) -> Result<Self> {
+    pub fn read(store: &Store, user: &UserId, servers: Blocklist) -> Result<Self> {
         let list = store.account_data(user, None, LIST)?;
         let users = listed(user, list.as_deref());
         Ok(Self {
             users,
             blocks_invites: blocks_invites(store, user)?,
             sender_of_notices: sender_of_notices(user),
+            revision: servers.revision(),
             servers,
         })
+    }
+
+    /// Whether the operator has denied or allowed a server since this was read.
+    pub fn is_outdated(&self) -> bool {
+        self.revision != self.servers.revision()
     }
 
     /// As it would be with `list` for the content of the user's `m.ignored_user_list`.
@@ -61,7 +69,7 @@ impl IgnoredUsers {
         (event_type, content): (&str, &RawValue),
         batch: &mut Batch,
     ) -> Result<()> {
-        let (read_at, before) = (store.position(), Self::read(store, user, Arc::default())?);
+        let (read_at, before) = (store.position(), Self::read(store, user, Blocklist::default())?);
         let after = match event_type {
             invites::SETTING => Self { blocks_invites: is_block(Some(content)), ..before.clone() },
             _ => before.with_list(user, Some(content)),
@@ -81,12 +89,15 @@ impl IgnoredUsers {
     }
 
     pub fn contains(&self, user: &UserId) -> bool {
-        self.users.contains(user.as_str()) || !self.servers.allows(user.server_name())
+        // It is asked for each event and reader, so the server's name is sought only if there are rules.
+        self.users.contains(user.as_str())
+            || self.servers.revision() > 0 && !self.servers.allows(user.server_name())
     }
 
     pub fn hides_invites_from(&self, user: &UserId) -> bool {
         self.blocks_invites && self.sender_of_notices.as_deref() != Some(user)
             || self.contains(user)
+            || self.servers.bans_user(user)
     }
 
     /// Roughly the bytes of memory that it holds.

@@ -41,6 +41,7 @@ pub struct Accounts {
     server_name: OwnedServerName,
     store: Store,
     passwords: Arc<Passwords>,
+    min_password_length: usize,
     appservices: Appservices,
     newcomers: broadcast::Sender<OwnedUserId>,
 }
@@ -52,6 +53,7 @@ impl Accounts {
         store: Store,
         appservices: Appservices,
         pepper: String,
+        min_password_length: usize,
     ) -> Self {
         let newcomers = broadcast::Sender::new(1024);
         Self {
@@ -59,8 +61,24 @@ impl Accounts {
             store,
             appservices,
             passwords: Passwords::new(pepper).into(),
+            min_password_length,
             newcomers,
         }
+    }
+
+    /// No password is set without this. Ask before a challenge too, so that nobody passes one in vain.
+    pub fn check_new_password(&self, password: &str) -> Result<()> {
+        let least = self.min_password_length;
+        if password.chars().count() >= least {
+            return Ok(());
+        }
+        let why = format!("A password needs at least {least} characters");
+        Err(MatrixError::bad_request(ErrorCode::WeakPassword, why))
+    }
+
+    async fn hash_new(&self, password: String) -> Result<String> {
+        self.check_new_password(&password)?;
+        self.passwords.hash(password).await
     }
 
     /// The accounts that are made from now on, in whichever way, but for those that a bridge makes.
@@ -168,7 +186,7 @@ impl Accounts {
         role: Role,
     ) -> Result<()> {
         let password_hash = match password {
-            Some(password) => Some(self.passwords.hash(password).await?),
+            Some(password) => Some(self.hash_new(password).await?),
             None => None,
         };
         let account =
@@ -273,7 +291,7 @@ impl Accounts {
     /// The change is for [`Sessions::end_with`](crate::Sessions::end_with) to commit.
     pub async fn password_change(&self, user_id: &UserId, password: String) -> Result<Batch> {
         let mut batch = Batch::default();
-        let hash = self.passwords.hash(password).await?;
+        let hash = self.hash_new(password).await?;
         batch.set_password_hash(user_id, hash);
         // A thief's would otherwise be sent up to a day after they have been locked out.
         batch.drop_events_scheduled_by(user_id);

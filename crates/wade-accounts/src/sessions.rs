@@ -102,6 +102,13 @@ impl Sessions {
         }
     }
 
+    /// For when sessions have been ended in the store by somebody else.
+    pub fn forget_recent_tokens(&self) {
+        let mut recent = self.recent.lock();
+        recent.devices.clear();
+        recent.forgotten += 1;
+    }
+
     pub async fn start(&self, user: &UserId, new: NewSession) -> Result<Started> {
         let device_id = new.device_id.unwrap_or_else(DeviceId::new);
         let mut batch = Batch::default();

@@ -4,6 +4,7 @@
 //! anything about a room: it asks the crates that do.
 
 mod admin;
+mod ban_lists;
 mod history;
 mod invites;
 mod media;
@@ -23,6 +24,7 @@ use axum::Router;
 
 pub use self::{
     admin::Operator,
+    ban_lists::{BanLists, ChosenLists},
     redaction::Redactions,
     services::Services,
     status::{Activity, Monitor, disk::free_bytes},

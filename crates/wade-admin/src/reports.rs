@@ -1,6 +1,6 @@
-//! What users have reported. Synapse's paths list the reports of events, and ours those of rooms and
-//! users too.
+//! What users have reported. Synapse's paths list one kind each, and ours all kinds together.
 
+use serde::Deserialize;
 use serde_json::{Value, json};
 use wade_http::{Incoming, Json, MatrixError, Result};
 use wade_rooms::Rooms;
@@ -25,6 +25,14 @@ pub(crate) async fn of_events(
     request: Incoming,
 ) -> Result<Json<Value>> {
     list(parts, &request, "event_reports", |subject| subject.event_id.is_some()).await
+}
+
+pub(crate) async fn of_users(
+    parts: (Store, Rooms),
+    _: Admin,
+    request: Incoming,
+) -> Result<Json<Value>> {
+    list(parts, &request, "user_reports", |subject| subject.room_id.is_none()).await
 }
 
 pub(crate) async fn get(
@@ -55,8 +63,24 @@ async fn list(
     name: &str,
     is_wanted: fn(&Reported) -> bool,
 ) -> Result<Json<Value>> {
-    let mut reports = store.read(Store::reports).await?;
-    reports.retain(|(_, report)| is_wanted(&report.subject));
+    /// Each is a part of an ID. The first is the reporter's.
+    #[derive(Deserialize)]
+    struct Query {
+        user_id: Option<String>,
+        room_id: Option<String>,
+        #[serde(alias = "event_sender_user_id")]
+        target_user_id: Option<String>,
+    }
+    let (query, mut reports): (Query, _) = (request.query()?, store.read(Store::reports).await?);
+    let has = |id: Option<&str>, part: &Option<String>| {
+        part.as_ref().is_none_or(|part| id.unwrap_or_default().contains(part))
+    };
+    reports.retain(|(_, Report { reporter, subject, .. })| {
+        is_wanted(subject)
+            && has(Some(reporter.as_str()), &query.user_id)
+            && has(subject.room_id.as_ref().map(|it| it.as_str()), &query.room_id)
+            && has(subject.user_id.as_ref().map(|it| it.as_str()), &query.target_user_id)
+    });
     let Page { items, total, next, .. } = Page::of(reports, Direction::Backward, request)?;
     let mut described = Vec::new();
     for report in items {
@@ -84,6 +108,7 @@ async fn describe(rooms: &Rooms, (id, report): (u64, Report)) -> Result<Value> {
         "canonical_alias": details.as_ref().map(|it| &it.canonical_alias),
         "event_id": event_id,
         "sender": user_id,
+        "target_user_id": user_id,
         "event_json": event.map(|event| event.to_object()),
     }))
 }

@@ -44,6 +44,9 @@ fn reports(routes: Api) -> Api {
         .serve_raw(Method::GET, "/_synapse/admin/v1/event_reports", reports::of_events)
         .serve_raw(Method::GET, "/_synapse/admin/v1/event_reports/{id}", reports::get)
         .serve_raw(Method::DELETE, "/_synapse/admin/v1/event_reports/{id}", reports::delete)
+        .serve_raw(Method::GET, "/_synapse/admin/v1/user_reports", reports::of_users)
+        .serve_raw(Method::GET, "/_synapse/admin/v1/user_reports/{id}", reports::get)
+        .serve_raw(Method::DELETE, "/_synapse/admin/v1/user_reports/{id}", reports::delete)
         .serve_raw(Method::GET, "/_wade/admin/v1/reports", reports::all)
 }
 
@@ -56,12 +59,14 @@ fn rooms(routes: Api) -> Api {
         .serve_raw(Method::GET, "/_synapse/admin/v1/rooms/{room_id}/state", rooms::state::all)
         .serve_raw(Method::GET, "/_synapse/admin/v1/rooms/{room_id}/context/{event_id}", rooms::context::get)
         .serve_raw(Method::POST, "/_synapse/admin/v1/rooms/{room_id}/make_room_admin", rooms::power::make_admin)
+        .serve_raw(Method::POST, "/_synapse/admin/v1/join/{room_id_or_alias}", rooms::join::force)
         .serve_raw(Method::GET, "/_synapse/admin/v1/rooms/{room_id}/block", rooms::block::get)
         .serve_raw(Method::PUT, "/_synapse/admin/v1/rooms/{room_id}/block", rooms::block::set)
         .serve_raw(Method::DELETE, "/_synapse/admin/v1/rooms/{room_id}", rooms::delete::delete)
         .serve_raw(Method::DELETE, "/_synapse/admin/v2/rooms/{room_id}", rooms::delete::delete)
         .serve_raw(Method::GET, "/_synapse/admin/v2/rooms/{room_id}/delete_status", rooms::delete::statuses)
         .serve_raw(Method::GET, "/_synapse/admin/v2/rooms/delete_status/{room_id}", rooms::delete::status)
+        .serve_raw(Method::GET, "/_wade/admin/v1/rooms/{room_id}/servers", rooms::servers::compare)
 }
 
 #[rustfmt::skip]
@@ -77,6 +82,7 @@ fn status(routes: Api) -> Api {
     routes
         .serve_raw(Method::GET, "/_wade/admin/v1/status", status::status)
         .serve_raw(Method::GET, "/_wade/admin/v1/disk", status::disk::disk)
+        .serve_raw(Method::GET, "/_wade/admin/v1/peers/{server_name}", status::peers::one)
         .serve_raw(Method::GET, "/_wade/status", status::page::file)
         .serve_raw(Method::GET, "/_wade/status/{file}", status::page::file)
 }

@@ -1,10 +1,18 @@
 //! All of a server's application services.
 
-use std::{collections::BTreeSet, net::IpAddr, sync::Arc, time::Duration};
-
-use ruma::{
-    MilliSecondsSinceUnixEpoch, OwnedRoomId, RoomAliasId, ServerName, UserId, api::error::ErrorCode,
+use std::{
+    collections::{BTreeSet, HashMap, hash_map::Entry},
+    net::IpAddr,
+    sync::Arc,
+    time::Duration,
 };
+
+use parking_lot::{Mutex, RwLock};
+use ruma::{
+    MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedServerName, RoomAliasId, ServerName, UserId,
+    api::error::ErrorCode,
+};
+use tokio::sync::oneshot;
 use wade_http::{MatrixError, Result};
 use wade_limits::{Leases, Payer, RateLimiter, RateLimits, strangers};
 use wade_net::WebClient;
@@ -23,12 +31,26 @@ const KEPT_FOR: Duration = Duration::from_hours(30 * 24);
 /// Cheap to clone.
 #[derive(Clone)]
 pub struct Appservices {
-    pub(crate) all: Arc<[Appservice]>,
+    all: Arc<RwLock<Arc<[Appservice]>>>,
+    feeds: Arc<Mutex<Feeds>>,
+    us: OwnedServerName,
+    web: WebClient,
     store: Store,
     /// Anybody can make us ask an application service something.
     pub(crate) queries: Leases<Payer>,
     outsiders_queries: Arc<RateLimiter<Payer>>,
 }
+
+#[derive(Default)]
+struct Feeds {
+    /// `None` until they are started.
+    sources: Option<Sources>,
+    /// By the ID of the service. A feed ends when it is sent a channel, which it then drops.
+    running: HashMap<String, oneshot::Sender<oneshot::Sender<()>>>,
+}
+
+/// Registrations that agree with each other, and are not yet in force.
+pub struct Checked(Arc<[Appservice]>);
 
 impl Appservices {
     /// `web` must be allowed to reach private addresses, which is where bridges usually are.
@@ -39,7 +61,26 @@ impl Appservices {
         web: &WebClient,
         limits: RateLimits,
     ) -> Result<Self, RegistrationError> {
-        let mut all = Vec::<Appservice>::new();
+        let this = Self {
+            all: Arc::default(),
+            feeds: Arc::default(),
+            us: us.to_owned(),
+            web: web.clone(),
+            store,
+            queries: Leases::new(strangers::APPSERVICE_QUERIES),
+            outsiders_queries: RateLimiter::new(strangers::APPSERVICE_QUERY_RATE, limits).into(),
+        };
+        let Checked(all) = this.check(registrations)?;
+        *this.all.write() = all;
+        Ok(this)
+    }
+
+    pub(crate) fn all(&self) -> Arc<[Appservice]> {
+        self.all.read().clone()
+    }
+
+    pub fn check(&self, registrations: Vec<Registration>) -> Result<Checked, RegistrationError> {
+        let (mut all, present) = (Vec::<Appservice>::new(), self.all());
         for registration in registrations {
             if all.iter().any(|other| other.id() == registration.id) {
                 return Err(RegistrationError::SameId(registration.id));
@@ -47,14 +88,40 @@ impl Appservices {
             if let Some(other) = with_token(&all, &registration.as_token) {
                 return Err(RegistrationError::SameToken(other.id().into(), registration.id));
             }
-            all.push(Appservice::new(registration, us, web.clone())?);
+            all.push(match present.iter().find(|it| it.registration.file == registration.file) {
+                Some(unchanged) => unchanged.clone(),
+                None => Appservice::new(registration, &self.us, self.web.clone())?,
+            });
         }
-        Ok(Self {
-            all: all.into(),
-            store,
-            queries: Leases::new(strangers::APPSERVICE_QUERIES),
-            outsiders_queries: RateLimiter::new(strangers::APPSERVICE_QUERY_RATE, limits).into(),
-        })
+        Ok(Checked(all.into()))
+    }
+
+    /// Does what a restart with these registrations would, and does not disturb a service whose file
+    /// is the same. After a failure the old ones are in force. Make only one such call at a time.
+    pub async fn replace(&self, Checked(new): Checked) -> wade_store::Result<()> {
+        let old = self.all();
+        let is_kept = |it: &&Appservice| {
+            new.iter().any(|new| Arc::ptr_eq(&new.registration, &it.registration))
+        };
+        if old.len() == new.len() && old.iter().filter(is_kept).count() == old.len() {
+            return Ok(());
+        }
+        for changed in old.iter().filter(|it| !is_kept(it)) {
+            let (stop, (done, has_stopped)) =
+                (self.feeds.lock().running.remove(changed.id()), oneshot::channel());
+            stop.map(|stop| stop.send(done));
+            has_stopped.await.ok();
+        }
+        *self.all.write() = new;
+        let this = self.clone();
+        let enrol = move |store: &Store| {
+            // A stopped feed's last commit may be under way, and its successor must begin after that.
+            store.commit_blocking(Batch::default())?;
+            this.enrol()
+        };
+        let outcome = self.store.read(enrol).await.inspect_err(|_| *self.all.write() = old);
+        self.start_missing_feeds();
+        outcome
     }
 
     /// Gives each sender an account, and each new application service its cursor: it is owed what
@@ -62,7 +129,7 @@ impl Appservices {
     /// do those of users who have left its namespace. Their devices stay, with the room keys that wait
     /// for them, since a file may be left out by mistake. This blocks.
     pub fn enrol(&self) -> wade_store::Result<()> {
-        let (mut batch, known) = (Batch::default(), self.store.appservices()?);
+        let (mut batch, known, all) = (Batch::default(), self.store.appservices()?, self.all());
         for (id, absent_since) in &known {
             self.follow_presence_of(id, *absent_since, &mut batch);
         }
@@ -70,11 +137,11 @@ impl Appservices {
             batch.add_appservice(new.id());
         }
         for (user, device, id) in self.store.appservice_sessions()? {
-            if !self.all.iter().any(|it| it.id() == id && it.has_user(&user)) {
+            if !all.iter().any(|it| it.id() == id && it.has_user(&user)) {
                 batch.revoke_session(&user, &device);
             }
         }
-        let senders = self.all.iter().map(Appservice::sender);
+        let senders = all.iter().map(Appservice::sender);
         for sender in BTreeSet::from_iter(senders) {
             if self.store.account(sender)?.is_none() {
                 let account =
@@ -108,27 +175,41 @@ impl Appservices {
 
     /// Starts sending transactions, from where each application service had come to.
     pub fn start_feeds(&self, sources: &Sources) {
+        self.feeds.lock().sources = Some(sources.clone());
+        self.start_missing_feeds();
+    }
+
+    fn start_missing_feeds(&self) {
+        let Feeds { sources: Some(sources), running } = &mut *self.feeds.lock() else { return };
         for appservice in self.with_url() {
-            let feed = Feed::new(
-                appservice.clone(),
-                self.store.clone(),
-                sources.clone(),
-                self.outsiders_queries.clone(),
-            );
-            wade_tasks::spawn_service("appservice transactions", feed.run());
+            let Entry::Vacant(place) = running.entry(appservice.id().to_owned()) else { continue };
+            let (store, queries) = (self.store.clone(), self.outsiders_queries.clone());
+            let feed = Feed::new(appservice, store, sources.clone(), queries);
+            let (stop, stopped) = oneshot::channel();
+            place.insert(stop);
+            // To be dropped at any point is like a crash, after which a feed goes on from the disk.
+            wade_tasks::spawn_service("appservice transactions", async move {
+                tokio::select! {
+                    biased;
+                    Ok(_done) = stopped => {}
+                    () = feed.run() => {}
+                }
+            });
         }
     }
 
-    fn with_url(&self) -> impl Iterator<Item = &Appservice> {
-        self.all.iter().filter(|it| it.registration.url.is_some())
+    fn with_url(&self) -> impl Iterator<Item = Appservice> {
+        let all = self.all();
+        Vec::from_iter(all.iter().filter(|it| it.registration.url.is_some()).cloned()).into_iter()
     }
 
     /// The one whose `as_token` this is, if it may be used from `ip`.
-    pub fn authenticate(&self, token: &str, ip: IpAddr) -> Option<&Appservice> {
-        if self.all.is_empty() {
+    pub fn authenticate(&self, token: &str, ip: IpAddr) -> Option<Appservice> {
+        let all = self.all.read();
+        if all.is_empty() {
             return None;
         }
-        with_token(&self.all, &TokenDigest::of(token)).filter(|it| it.may_connect_from(ip))
+        with_token(&all, &TokenDigest::of(token)).filter(|it| it.may_connect_from(ip)).cloned()
     }
 
     /// Refuses a user ID that an application service other than `by` has reserved, or that lies
@@ -154,7 +235,7 @@ impl Appservices {
         if by.is_some_and(|by| !has(by)) {
             return refusal("That name is outside the application service's namespace");
         }
-        if self.all.iter().any(|it| by.is_none_or(|by| by.id() != it.id()) && reserves(it)) {
+        if self.all().iter().any(|it| by.is_none_or(|by| by.id() != it.id()) && reserves(it)) {
             return refusal("That name is reserved for an application service");
         }
         Ok(())
@@ -163,7 +244,8 @@ impl Appservices {
     /// The room that one of our aliases leads to. If there is none, each application service whose
     /// namespace has the alias gets the chance to create it.
     pub async fn resolve(&self, payer: Payer, alias: &RoomAliasId) -> Result<Option<OwnedRoomId>> {
-        let mut owners = self.all.iter().filter(|it| it.has_alias(alias));
+        let all = self.all();
+        let mut owners = all.iter().filter(|it| it.has_alias(alias));
         loop {
             let name = alias.to_owned();
             if let Some(found) = self.store.read(move |store| store.alias(&name)).await? {
@@ -180,7 +262,7 @@ impl Appservices {
     /// Gives each application service whose namespace has `user` the chance to create the account,
     /// if there is none.
     pub async fn provision(&self, payer: Payer, user: &UserId) -> Result<()> {
-        for owner in self.all.iter().filter(|it| it.has_user(user)) {
+        for owner in self.all().iter().filter(|it| it.has_user(user)) {
             let id = user.to_owned();
             if self.store.read(move |store| store.account(&id)).await?.is_none() {
                 self.admit_query(&payer)?;

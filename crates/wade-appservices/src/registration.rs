@@ -33,6 +33,9 @@ pub struct Registration {
     /// Whether transactions carry changes of device lists and counts of one-time keys.
     #[serde(default, rename = "org.matrix.msc3202")]
     pub(crate) receive_key_updates: bool,
+    /// A digest of the file's text, which shows whether that has changed.
+    #[serde(skip)]
+    pub(crate) file: [u8; 32],
 }
 
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -63,9 +66,10 @@ impl Registration {
             with_snippet: false,
             duplicate_keys: DuplicateKeyPolicy::LastWins,
         };
-        serde_saphyr::from_str_with_options(yaml, options).map_err(|error| {
+        let read = serde_saphyr::from_str_with_options(yaml, options).map_err(|error| {
             RegistrationError::Malformed(error.render_with_formatter(&UserMessageFormatter))
-        })
+        })?;
+        Ok(Self { file: Sha256::digest(yaml).into(), ..read })
     }
 
     pub(crate) fn wants_ephemeral(&self) -> bool {

@@ -42,7 +42,8 @@ impl Appservices {
         payer: Payer,
         only: Option<&str>,
     ) -> Result<BTreeMap<String, Value>> {
-        let offers = self.all.iter().flat_map(|it| it.protocols().map(move |name| (it, name)));
+        let all = self.all();
+        let offers = all.iter().flat_map(|it| it.protocols().map(move |name| (it, name)));
         let offers = Vec::from_iter(offers.filter(|(_, name)| only.is_none_or(|it| it == *name)));
         let answers = join_all(offers.iter().map(|(it, name)| it.describe(name)));
         let answers = self.queries.run(payer, 1, answers).await?;
@@ -67,7 +68,8 @@ impl Appservices {
     ) -> Result<Vec<Value>> {
         let path = Vec::from_iter(["thirdparty", lookup.path()].into_iter().chain(protocol));
         let has_it = |it: &&Appservice| it.protocols().any(|its| protocol.is_none_or(|p| p == its));
-        let answers = join_all(self.all.iter().filter(has_it).map(|it| it.query(&path, fields)));
+        let all = self.all();
+        let answers = join_all(all.iter().filter(has_it).map(|it| it.query(&path, fields)));
         let answers = self.queries.run(payer, 1, answers).await?;
         let results = answers.iter().flatten().filter_map(Value::as_array).flatten();
         Ok(results.filter(|result| lookup.is_well_formed(result)).cloned().collect())

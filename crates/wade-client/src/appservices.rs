@@ -48,7 +48,7 @@ where
 }
 
 /// The application service whose token a request to a public endpoint must carry.
-pub(crate) fn require<'a>(all: &'a Appservices, request: &Incoming) -> Result<&'a Appservice> {
+pub(crate) fn require(all: &Appservices, request: &Incoming) -> Result<Appservice> {
     all.authenticate(&request.access_token()?, request.ip()).ok_or_else(|| {
         let why = "That is not the token of an application service";
         MatrixError::new(StatusCode::UNAUTHORIZED, ErrorCode::UnknownToken, why)

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use ruma::api::client::discovery::{discover_homeserver, get_capabilities, get_supported_versions};
+use ruma::api::client::discovery::{
+    discover_homeserver, discover_support, get_capabilities, get_supported_versions,
+};
 use serde_json::{Value, json};
 use wade_accounts::{Accounts, Role};
 use wade_graph::RoomVersion;
@@ -12,7 +14,7 @@ use wade_media::Previews;
 
 use crate::{
     session::Session,
-    settings::{PasswordLogin, Settings},
+    settings::{PasswordLogin, Settings, Support},
     voip::rtc_transports,
 };
 
@@ -45,6 +47,8 @@ const FEATURES: &[&str] = &[
     "org.matrix.msc4140",
     // `state_after` in a sync.
     "org.matrix.msc4222",
+    // A kick or a ban that redacts.
+    "org.matrix.msc4293",
     // Sticky events.
     "org.matrix.msc4354",
     // Simplified sliding sync (MSC4186).
@@ -63,6 +67,26 @@ pub(crate) async fn well_known(
         document["org.matrix.msc4143.rtc_foci"] = rtc_transports(&settings).into();
     }
     Ok(Json(document))
+}
+
+pub(crate) async fn support(
+    settings: Arc<Settings>,
+    _: Anyone,
+    _: discover_support::Request,
+) -> Result<discover_support::Response> {
+    let Support { email, matrix_id, page } = settings.support.clone();
+    let mut contacts = Vec::new();
+    if email.is_some() || matrix_id.is_some() {
+        let role = discover_support::ContactRole::Admin;
+        let mut contact = discover_support::Contact::with_email_address(role, String::new());
+        (contact.email_address, contact.matrix_id) = (email, matrix_id);
+        contacts.push(contact);
+    } else if page.is_none() {
+        return Err(MatrixError::not_found("Nothing is set under `[support]`"));
+    }
+    let mut response = discover_support::Response::with_contacts(contacts);
+    response.support_page = page;
+    Ok(response)
 }
 
 pub(crate) async fn versions(

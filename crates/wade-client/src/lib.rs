@@ -48,7 +48,7 @@ pub use self::{
     account::Closing,
     profile::Profiles,
     rooms::{Memberships, Notices},
-    settings::{PasswordLogin, Registration, Settings, Turn, WebClients},
+    settings::{PasswordLogin, Registration, Settings, Support, Turn, WebClients},
 };
 
 /// The client API, and the parts of it that the admin API shares.

@@ -136,7 +136,11 @@ fn directory(routes: Api) -> Api {
 }
 
 fn discovery(routes: Api) -> Api {
-    routes.serve(discovery::well_known).serve(discovery::versions).serve(discovery::capabilities)
+    routes
+        .serve(discovery::well_known)
+        .serve(discovery::support)
+        .serve(discovery::versions)
+        .serve(discovery::capabilities)
 }
 
 fn email(routes: Api) -> Api {
@@ -319,8 +323,8 @@ fn rooms(routes: Api) -> Api {
         .serve(rooms::members::forget)
         .serve(rooms::members::joined_rooms)
         .serve(rooms::members::invite)
-        .serve(rooms::members::kick)
-        .serve(rooms::members::ban)
+        .serve_with_raw(rooms::members::kick)
+        .serve_with_raw(rooms::members::ban)
         .serve(rooms::members::unban)
         .serve_raw(Method::GET, "/_matrix/client/v1/mutual_rooms", rooms::mutual::mutual_rooms)
         .serve(rooms::preview::initial_sync)

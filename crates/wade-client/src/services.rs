@@ -11,6 +11,7 @@ use wade_encryption::{Backups, DeviceLists, IdentityKeys, OneTimeKeys, ToDevice}
 use wade_ephemeral::{Ephemeral, Presence, Receipts, Typing};
 use wade_federation::{Features, Remote};
 use wade_index::Indexer;
+use wade_limits::{RateLimiter, RateLimits, users};
 use wade_media::{Media, Previews};
 use wade_poll::Poller;
 use wade_push::{Notifications, Push, PushRules, Pushers};
@@ -30,8 +31,9 @@ use crate::{
     profile::Profiles,
     rate_limit::Limiters,
     rooms::{
-        Aliases, Invites, Memberships, Notices, ProfileAnnouncer, Scheduler, StateWait, Successors,
-        UnfinishedUpgrades, UpgradesElsewhere, first_rooms::FirstRooms, search::Searches,
+        Aliases, Invites, Memberships, Moving, Notices, ProfileAnnouncer, Scheduler, StateWait,
+        Successors, UnfinishedUpgrades, UpgradesElsewhere, first_rooms::FirstRooms,
+        search::Searches,
     },
     settings::{Settings, WebClients},
     sync::{EncryptionSync, LazyDevices, SentMembersCache, Sources, sliding},
@@ -89,7 +91,7 @@ wade_http::services! {
         settings: Arc<Settings>,
         single_sign_on: Option<SingleSignOn>,
         sliding_connections: sliding::Connections,
-        sources: Sources,
+        sources: Arc<Sources>,
         store: Store,
         successors: Successors,
         unfinished_upgrades: UnfinishedUpgrades,
@@ -122,7 +124,13 @@ impl Services {
         let settings = Arc::new(settings);
         let (us, state_wait) = (&settings.server_name, StateWait(settings.partial_state_wait));
         let pepper = settings.password_pepper.clone();
-        let accounts = Accounts::new(us.clone(), store.clone(), appservices.clone(), pepper);
+        let accounts = Accounts::new(
+            us.clone(),
+            store.clone(),
+            appservices.clone(),
+            pepper,
+            settings.min_password_length,
+        );
         let lookups = Lookups::new(remote.clone());
         let limiters = Arc::new(Limiters::new(settings.rate_limits));
         let single_sign_on = settings.single_sign_on.clone().map(|chosen| {
@@ -151,12 +159,6 @@ impl Services {
             lookups.clone(),
             appservices.clone(),
         );
-        let upgrades = UpgradesElsewhere {
-            store: store.clone(),
-            rooms: rooms.clone(),
-            aliases: aliases.clone(),
-        };
-        wade_tasks::spawn_service("following upgrades", upgrades.follow());
         let successors =
             Successors::new(store.clone(), rooms.clone(), remote.clone(), account_data.clone());
         let late_joins = successors.clone().follow_late_joins();
@@ -175,6 +177,25 @@ impl Services {
             state_wait,
             announcer.clone(),
         );
+        let moving = Moving {
+            is_default: settings.follows_upgrades,
+            store: store.clone(),
+            rooms: rooms.clone(),
+            remote: remote.clone(),
+            account_data: account_data.clone(),
+            appservices: appservices.clone(),
+            memberships: memberships.clone(),
+            successors: successors.clone(),
+            followed: RateLimiter::new(users::FOLLOWED_UPGRADES, RateLimits::Enforced).into(),
+            under_way: Arc::default(),
+        };
+        let upgrades = UpgradesElsewhere {
+            store: store.clone(),
+            rooms: rooms.clone(),
+            aliases: aliases.clone(),
+            moving,
+        };
+        wade_tasks::spawn_service("following upgrades", upgrades.follow());
         let unfinished_upgrades =
             UnfinishedUpgrades::new(store.clone(), rooms.clone(), memberships.clone());
         wade_tasks::spawn_worker("ending upgrades", unfinished_upgrades.clone().end_all());
@@ -239,13 +260,13 @@ impl Services {
             device_grants: DeviceGrants::default(),
             identity_resets: IdentityResets::new(settings.clone()),
             mailboxes: Mailboxes::default(),
-            sources: Sources {
+            sources: Arc::new(Sources {
                 encryption: EncryptionSync::new(&encryption),
                 notifications: notifications.clone(),
                 presence: presence.clone(),
                 receipts: receipts.clone(),
                 typing: typing.clone(),
-            },
+            }),
             closing,
             sessions,
             device_lists: encryption.device_lists,

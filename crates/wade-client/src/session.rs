@@ -13,10 +13,11 @@ use ruma::{
 use serde::Deserialize;
 use wade_accounts::{Accounts, Authenticated, Sessions};
 use wade_appservices::{Appservice, Appservices};
-use wade_graph::ServerAcl;
+use wade_blocklist::Blocklist;
 use wade_http::{Caller, Incoming, MatrixError, Result, Satisfies, is_read_only};
 use wade_limits::{Payer, sizes};
 use wade_rooms::Rooms;
+use wade_store::Store;
 
 use crate::{disk_share, rate_limit::Limiters, settings::Settings, suspension};
 
@@ -29,7 +30,7 @@ pub(crate) struct Session {
     pub device_id: OwnedDeviceId,
     pub is_suspended: bool,
     /// The servers whose users the caller hears from.
-    pub servers: Arc<ServerAcl>,
+    pub servers: Blocklist,
     proof: Arc<Proof>,
 }
 
@@ -68,6 +69,22 @@ impl Session {
         match &*self.proof {
             Proof::AccessToken(proof) => !proof.is_exempt,
             Proof::Appservice { appservice, .. } => appservice.is_rate_limited_as(&self.user_id),
+        }
+    }
+
+    /// Passes `outcome` on. An admin, who can read it on the status page too, is told why a peer has failed.
+    pub(crate) async fn explain<T>(&self, store: &Store, outcome: Result<T>) -> Result<T> {
+        let (user, device) = (self.user_id.clone(), self.device_id.clone());
+        let is_admin = move |store: &Store| -> wade_store::Result<_> {
+            Ok(store.account(&user)?.is_some_and(|it| it.is_admin)
+                && !store.is_appservice_session(&user, &device)?)
+        };
+        match outcome {
+            Err(error) if self.appservice().is_none() => match store.read(is_admin).await {
+                Ok(true) => Err(error.as_told_to_an_admin()),
+                _ => Err(error),
+            },
+            outcome => outcome,
         }
     }
 
@@ -113,7 +130,7 @@ impl Session {
         }
     }
 
-    fn of_token(proof: Authenticated, servers: Arc<ServerAcl>) -> Self {
+    fn of_token(proof: Authenticated, servers: Blocklist) -> Self {
         let Authenticated { user_id, device_id, is_suspended, .. } = proof.clone();
         Self { user_id, device_id, is_suspended, servers, proof: Proof::AccessToken(proof).into() }
     }
@@ -122,7 +139,7 @@ impl Session {
         appservice: Appservice,
         Assertion { user_id, device_id, unstable_device_id }: Assertion,
         (sessions, accounts): (&Sessions, &Accounts),
-        servers: Arc<ServerAcl>,
+        servers: Blocklist,
     ) -> Result<Self> {
         let user_id = user_id.unwrap_or_else(|| appservice.sender().to_owned());
         if !appservice.has_user(&user_id) {
@@ -158,7 +175,7 @@ where
         let (sessions, accounts, rooms, appservices, limiters, settings) =
             Parts::from_ref(services);
         let servers = settings.servers.clone();
-        let session = match appservices.authenticate(&token, request.ip()).cloned() {
+        let session = match appservices.authenticate(&token, request.ip()) {
             Some(it) => {
                 Self::asserted_by(it, request.query()?, (&sessions, &accounts), servers).await?
             }
@@ -198,7 +215,8 @@ where
         let is_logout = is_logout(request);
         async move {
             has_space?;
-            let is_suspended = session.confirm(&sessions, &accounts, is_logout).await?;
+            // A long poll holds this future while it waits, and should not have the space for that.
+            let is_suspended = Box::pin(session.confirm(&sessions, &accounts, is_logout)).await?;
             if is_suspended && needs_good_standing { Err(suspension::refusal()) } else { Ok(()) }
         }
     }

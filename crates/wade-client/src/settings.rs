@@ -1,10 +1,12 @@
 //! What the operator has chosen about clients.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use ruma::OwnedServerName;
+use tokio::sync::watch;
+use wade_blocklist::Blocklist;
 use wade_ephemeral::PresenceMode;
-use wade_graph::{RoomVersion, ServerAcl};
+use wade_graph::RoomVersion;
 use wade_http::{MatrixError, Result};
 use wade_limits::RateLimits;
 use wade_net::WebClient;
@@ -13,9 +15,15 @@ use wade_net::WebClient;
 pub struct Settings {
     pub server_name: OwnedServerName,
     /// The servers with which the operator federates.
-    pub servers: Arc<ServerAcl>,
+    pub servers: Blocklist,
     /// Whether the room directory may be read without logging in.
     pub has_public_directory: bool,
+    /// Whether the user directory has our own users who share no room with the searcher.
+    pub finds_all_local_users: bool,
+    /// Whom to tell of abuse or of a fault.
+    pub support: Support,
+    /// The fewest characters that a new password may have.
+    pub min_password_length: usize,
     /// Those that each new user joins.
     pub first_rooms: Vec<ruma::OwnedRoomAliasId>,
     /// Where clients reach this API, if they are to learn that from `/.well-known/matrix/client`.
@@ -31,7 +39,8 @@ pub struct Settings {
     /// ours (journal/oauth.md).
     pub has_oauth: bool,
     pub single_sign_on: Option<wade_sso::Settings>,
-    pub registration: Registration,
+    /// The operator can change it while the server runs.
+    pub registration: watch::Receiver<Registration>,
     /// `None` if no email is sent.
     pub mailer: Option<wade_email::Mailer>,
     /// Whoever knows this may create accounts, whatever `registration` says.
@@ -39,6 +48,10 @@ pub struct Settings {
     /// See [`wade_accounts::Accounts::new`].
     pub password_pepper: String,
     pub default_room_version: RoomVersion,
+    /// Whether users who have not said otherwise are joined to the room that replaces one of theirs,
+    /// so that an upgrade keeps its members. It is off because a join shows the user to a new set of
+    /// servers. Turn it on where all users expect that, as in one team (journal/moving-day.md).
+    pub follows_upgrades: bool,
     /// How long a request that needs full state waits for it before it is refused.
     pub partial_state_wait: Duration,
     /// A browser may be refused a list of more members than this.
@@ -48,6 +61,10 @@ pub struct Settings {
 }
 
 impl Settings {
+    pub(crate) fn registration(&self) -> Registration {
+        self.registration.borrow().clone()
+    }
+
     /// Where a browser finds `path`.
     pub(crate) fn url_of(&self, path: &str) -> String {
         format!("{}{path}", self.public_url.as_deref().unwrap_or_default().trim_end_matches('/'))
@@ -96,4 +113,12 @@ pub enum Registration {
 pub struct Turn {
     pub uris: Vec<String>,
     pub shared_secret: String,
+}
+
+/// What `/.well-known/matrix/support` says.
+#[derive(Clone, Debug, Default)]
+pub struct Support {
+    pub email: Option<String>,
+    pub matrix_id: Option<ruma::OwnedUserId>,
+    pub page: Option<String>,
 }

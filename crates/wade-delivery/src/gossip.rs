@@ -16,6 +16,7 @@ pub mod fuzzing;
 mod intake;
 mod link;
 mod neighbours;
+mod packing;
 mod read_ahead;
 mod seen;
 mod strangers;
@@ -31,7 +32,7 @@ use parking_lot::Mutex;
 use ruma::{OwnedRoomId, OwnedServerName, ServerName};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use wade_limits::members;
-use wade_protocol::gossip::Role;
+use wade_protocol::gossip::{Format, Role};
 use wade_resync::peer_client::PeerClients;
 use wade_rooms::{Room, Rooms};
 
@@ -136,10 +137,14 @@ impl Gossip {
         room: &Room,
         server: OwnedServerName,
         role: Role,
+        format: Format,
     ) -> Option<mpsc::Receiver<Bytes>> {
         let place = self.stream_places.clone().try_acquire_owned().ok()?;
         let (answer, stream) = oneshot::channel();
-        self.hub(room).inputs.try_send(Input::Asked { server, role, place, answer }).ok()?;
+        self.hub(room)
+            .inputs
+            .try_send(Input::Asked { server, role, format, place, answer })
+            .ok()?;
         stream.await.ok()
     }
 

@@ -25,7 +25,7 @@ use ruma::{EventId, OwnedEventId, OwnedRoomId, OwnedServerName, RoomId};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::time;
-use wade_graph::{Body, Pdu, RoomVersion, Unverified};
+use wade_graph::{Body, Pdu, RoomVersion, Unverified, Verified};
 use wade_keys::{
     Refused, Route, WayIn,
     verify::{parse, usable},
@@ -172,9 +172,6 @@ impl Inbox {
         }
     }
 
-    /// Charges what a stranger pushes to its address. If the strangers' share is used up, an honest
-    /// newcomer is still not refused, since it [has its join](ancestors), or that is about to arrive
-    /// by another way.
     async fn take_pushed(
         &self,
         id: OwnedRoomId,
@@ -186,6 +183,21 @@ impl Inbox {
         let Some(room) = self.rooms.get(&id).filter(|room| !is_in(&room.watch().borrow())) else {
             return self.take(Route::Transaction, id, pdus, origin).await;
         };
+        // Boxed, like other rare steps, since every transaction pays for the size of this future.
+        Box::pin(self.take_from_stranger(room, pdus, origin, address)).await
+    }
+
+    /// Charges what a stranger pushes to its address. If the strangers' share is used up, an honest
+    /// newcomer is still not refused, since it [has its join](ancestors), or that is about to arrive
+    /// by another way.
+    async fn take_from_stranger(
+        &self,
+        room: Room,
+        pdus: Vec<Box<RawValue>>,
+        origin: &OwnedServerName,
+        address: Address,
+    ) -> Result<Report> {
+        let (id, is_in) = (room.id().to_owned(), |it: &Status| it.destinations.contains(origin));
         let bytes = pdus.iter().map(|pdu| pdu.get().len()).sum();
         let second_try = (bytes <= strangers::WAITING_TRANSACTION_BYTES).then(|| pdus.clone());
         let outcome = match self.pushed_by_strangers.spend(&address, bytes) {
@@ -228,9 +240,8 @@ impl Inbox {
         // With no member we cannot fetch an event's ancestors, even while a resync is still running.
         if self.rooms.get(&id).is_none_or(|room| room.watch().borrow().local_members == 0) {
             for pdu in &pdus {
-                report.extend(
-                    self.take_outside(route, &id, pdu, origin).await?.map(|id| (id, Ok(()))),
-                );
+                let taken = Box::pin(self.take_outside(route, &id, pdu, origin)).await?;
+                report.extend(taken.map(|id| (id, Ok(()))));
             }
         }
         // We go on resolving a room that we are out of, since a ban can be undone.
@@ -254,6 +265,21 @@ impl Inbox {
             }
         }
         Ok(report)
+    }
+
+    /// `None` unless all of `pdus` verify with the keys at hand. The room is not given them.
+    pub(crate) async fn verify_at_once(
+        &self,
+        route: Route,
+        room: &Room,
+        pdus: Vec<Box<RawValue>>,
+        origin: &OwnedServerName,
+    ) -> Option<Vec<Verified>> {
+        let (way, count) = (WayIn::new(route, room, origin).without_waiting(), pdus.len());
+        let outcomes =
+            self.peer_clients.verifier.parse_and_verify(&way, room.version(), pdus).await;
+        let verified = Vec::from_iter(outcomes.into_iter().filter_map(|(_, it)| it.ok()));
+        (verified.len() == count).then_some(verified)
     }
 
     /// Keeps the `knock` that `invite` has replaced, in case that fails.

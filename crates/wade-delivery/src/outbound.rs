@@ -44,7 +44,7 @@ use wade_net::Transport;
 use wade_resync::cross_check::digests::Digests;
 use wade_rooms::{OutboxIndex, Rooms, Status};
 use wade_store::{Batch, Store};
-use wade_tasks::{spawn, spawn_service};
+use wade_tasks::{may_give_way, spawn, spawn_service};
 
 use self::{
     backlogs::Backlogs,
@@ -244,17 +244,18 @@ impl Driver {
 
     fn carry_out(&mut self, now: Instant, effect: Effect) {
         match effect {
-            Effect::Send(Push { peer, contents, caution, bytes }) => {
+            Effect::Send(Push { peer, contents, caution, bytes, can_wait }) => {
                 let wait = self.transport.uplink().book_push(bytes);
                 self.machine.handle(now, Input::UplinkFull(wait));
                 let (sender, refusers) = (self.sender.clone(), self.refusers.clone());
-                self.report(async move {
+                let inputs = self.inputs.clone();
+                spawn(may_give_way(can_wait, async move {
                     let outcome = sender.send(&peer, contents, caution).await;
                     if matches!(outcome, Outcome::PutAside) {
                         refusers.send(peer.clone()).ok();
                     }
-                    Input::Ended(peer, outcome)
-                });
+                    inputs.send(Input::Ended(peer, outcome)).await.ok();
+                }));
             }
             Effect::Save(room, cursors) => {
                 let store = self.store.clone();
@@ -268,6 +269,14 @@ impl Driver {
                 });
             }
             Effect::Consign(room, consignment) => self.consign(room, consignment),
+            Effect::LetFollow(reply) => {
+                let (queued, earlier) = self.take_place();
+                spawn(async move {
+                    earlier.await;
+                    drop(queued);
+                    reply.send(()).ok();
+                });
+            }
             Effect::Inquire(subject, range) => {
                 let Some(room) = self.rooms.get(&subject.0) else { return };
                 let (transport, plain) = (self.transport.clone(), self.delegates.plain(&room));
@@ -287,8 +296,7 @@ impl Driver {
     fn consign(&mut self, id: OwnedRoomId, consignment: DelegatedRange) {
         let Some(room) = self.rooms.get(&id) else { return };
         let (sender, delegates) = (self.sender.clone(), self.delegates.clone());
-        let (queued, latest) = oneshot::channel();
-        let earlier = OptionFuture::from(self.last_queued.replace(latest));
+        let (queued, earlier) = self.take_place();
         self.consignments.push_back(spawn(async move {
             let reserves = || delegates.reserves(&room);
             let stretch = sender.stretches.for_delegates(&room, &consignment, reserves).await;
@@ -304,6 +312,12 @@ impl Driver {
             let fates = OptionFuture::from(fates).await.unwrap_or_default();
             Input::Consigned(id, consignment, fates)
         }));
+    }
+
+    /// A place behind the consignments so far. The next waits until the first is dropped.
+    fn take_place(&mut self) -> (oneshot::Sender<()>, OptionFuture<oneshot::Receiver<()>>) {
+        let (queued, latest) = oneshot::channel();
+        (queued, self.last_queued.replace(latest).into())
     }
 
     fn report(&self, work: impl Future<Output = Input> + Send + 'static) {

@@ -12,6 +12,7 @@ mod catch_up;
 mod driver;
 mod forgeries;
 mod greetings;
+mod head_digests;
 mod holes;
 mod machine;
 mod merge;
@@ -25,7 +26,11 @@ mod schedule;
 mod tests;
 mod turns;
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName};
 use serde_json::value::RawValue;
@@ -40,7 +45,11 @@ use wade_rooms::{LogIndex, Room, Rooms};
 use wade_store::Store;
 use wade_tasks::{spawn, spawn_service};
 
-use self::{catch_up::CatchUp, driver::Driver, present::Readings, round::Round, turns::PullTurns};
+pub use self::head_digests::digest_for;
+use self::{
+    catch_up::CatchUp, driver::Driver, head_digests::Gatherings, present::Readings, round::Round,
+    turns::PullTurns,
+};
 use crate::{blank_copies::BlankCopies, inbound::Inbox};
 
 const MAX_CLAIMS: usize = 64;
@@ -81,6 +90,9 @@ struct Shared {
     inbox: Inbox,
     blank_copies: BlankCopies,
     asking: Semaphore,
+    gatherings: Gatherings,
+    /// What the rooms' schedules count from, so that their rounds fall together.
+    epoch: Instant,
     pulling: PullTurns,
     readings: Readings,
 }
@@ -105,6 +117,8 @@ impl Repair {
             peer_clients,
             inbox,
             asking: Semaphore::new(MAX_ASKING),
+            gatherings: Gatherings::default(),
+            epoch: Instant::now(),
             pulling: PullTurns::new(),
             readings: Readings::new(long_gap),
         });

@@ -45,22 +45,11 @@ impl Parent {
             children_state: children.in_order(),
         }
     }
-
-    pub(crate) async fn of(room: &Room, suggested_only: bool) -> Result<Self> {
-        let read = move |view: &View| {
-            let (summary, mut children) = (Summary::of(view)?, Children::new(suggested_only));
-            if summary.is_space() {
-                children.add_from_state(view)?;
-            }
-            Ok(Self::new(summary, children))
-        };
-        room.read(read).await
-    }
 }
 
 /// A large space's children come only with its full state. Until then others know better.
 pub(crate) fn knows_children(room: &Room) -> bool {
-    room.status().resync.is_none_or(|resync| !resync.has_only_settings)
+    room.watch().borrow().resync.as_ref().is_none_or(|resync| !resync.has_only_settings)
 }
 
 impl Directory {
@@ -89,6 +78,19 @@ impl Directory {
         Ok(Hierarchy { room, children, inaccessible_children })
     }
 
+    pub(crate) async fn as_parent(&self, room: &Room, suggested_only: bool) -> Result<Parent> {
+        let summary = self.summary_of(room.clone()).await?;
+        if !summary.is_space() {
+            return Ok(Parent::childless(summary));
+        }
+        let read = move |view: &View| {
+            let mut children = Children::new(suggested_only);
+            children.add_from_state(view)?;
+            Ok(Parent::new(summary, children))
+        };
+        room.read(read).await
+    }
+
     /// `None` if we are not in the room, or `server` may not preview it.
     async fn parent_for(
         &self,
@@ -98,7 +100,7 @@ impl Directory {
     ) -> Result<Option<Parent>> {
         let room = self.live_room(id).filter(|room| room.status().acl.allows(server));
         let Some(room) = room.filter(knows_children) else { return Ok(None) };
-        let parent = Parent::of(&room, suggested_only).await?;
+        let parent = self.as_parent(&room, suggested_only).await?;
         let asker = Asker::Server(server.to_owned());
         Ok(self.may_preview(&asker, &parent.summary).await?.then_some(parent))
     }

@@ -20,8 +20,9 @@ use std::sync::Arc;
 use ruma::{OwnedServerName, RoomId};
 use tokio::sync::Mutex;
 use wade_http::{MatrixError, Result};
+use wade_limits::directory::SUMMARIES_BYTES;
 use wade_net::Transport;
-use wade_rooms::{Room, Rooms};
+use wade_rooms::{Derived, Room, Rooms};
 use wade_store::Store;
 
 pub use self::{
@@ -39,9 +40,10 @@ pub struct Directory {
     store: Store,
     rooms: Rooms,
     transport: Transport,
-    /// Listing reads every published room, and anybody may ask for it. So it is done for one
+    /// Listing looks at every published room, and anybody may ask for it. So it is done for one
     /// caller at a time, which leaves the store's other threads to the users.
-    listing: Arc<Mutex<()>>,
+    listing: Arc<Mutex<published::LastListed>>,
+    summaries: Arc<Derived<Summary>>,
     walks: walk::Walks,
     silences: asking::Silences,
 }
@@ -59,6 +61,7 @@ impl Directory {
             rooms,
             transport,
             listing: Arc::default(),
+            summaries: Arc::new(Derived::new(SUMMARIES_BYTES, Summary::of, Summary::weight)),
             walks: walk::Walks::default(),
             silences: asking::Silences::default(),
         }
@@ -74,7 +77,7 @@ impl Directory {
         asker: &Asker,
     ) -> Result<Summary> {
         let summary = match self.live_room(id) {
-            Some(room) => Some(room.read(Summary::of).await?),
+            Some(room) => Some(self.summary_of(room).await?),
             // Nobody who has not logged in may make us contact other servers.
             None if *asker == Asker::Anonymous => None,
             None => {
@@ -88,10 +91,23 @@ impl Directory {
         }
     }
 
-    /// Once all our users have left a room, what we hold of it is out of date.
     fn live_room(&self, id: &RoomId) -> Option<Room> {
-        self.rooms.get(id).filter(|room| room.status().is_live())
+        self.rooms.get(id).filter(is_live)
     }
+
+    async fn summary_of(&self, room: Room) -> Result<Summary> {
+        let summaries = self.summaries.clone();
+        let summary = match summaries.current(&room) {
+            Some(summary) => summary,
+            None => self.store.read(move |_| summaries.of(&room)).await?,
+        };
+        Ok(Arc::unwrap_or_clone(summary))
+    }
+}
+
+/// Once all our users have left a room, what we hold of it is out of date.
+fn is_live(room: &Room) -> bool {
+    room.watch().borrow().is_live()
 }
 
 fn not_found() -> MatrixError {

@@ -1,10 +1,10 @@
 //! The public directory: the rooms that this server, or another, has chosen to list.
 
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use http::StatusCode;
 use ruma::{
-    RoomId, ServerName, UInt, UserId,
+    OwnedRoomId, RoomId, ServerName, UInt, UserId,
     api::{
         error::ErrorCode,
         federation::directory::{get_public_rooms, get_public_rooms_filtered},
@@ -16,9 +16,10 @@ use serde::{Deserialize, Serialize};
 use wade_http::{MatrixError, Result};
 use wade_limits::{sizes, users};
 use wade_net::{Limits, Tolerant, WellFormed};
+use wade_rooms::{Room, Rooms};
 use wade_store::{Batch, Store};
 
-use crate::{Directory, Summary, listed::Listed};
+use crate::{Directory, Summary, is_live, listed::Listed};
 
 const MAX_PAGE: usize = 500;
 
@@ -39,6 +40,26 @@ pub struct Page {
     prev_batch: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     total_room_count_estimate: Option<u64>,
+}
+
+/// The rooms of the last listing, since to look them all up would be most of the work of the next.
+#[derive(Default)]
+pub(crate) struct LastListed {
+    ids: Vec<OwnedRoomId>,
+    rooms: BTreeMap<OwnedRoomId, Option<Room>>,
+}
+
+impl LastListed {
+    /// Those of `ids` that we hold, each once and in order.
+    fn look_up(&mut self, rooms: &Rooms, ids: Vec<OwnedRoomId>) -> impl Iterator<Item = &Room> {
+        if ids != self.ids {
+            *self = Self { rooms: ids.iter().map(|id| (id.clone(), None)).collect(), ids };
+        }
+        for (id, room) in self.rooms.iter_mut().filter(|(_, room)| room.is_none()) {
+            *room = rooms.get(id);
+        }
+        self.rooms.values().flatten()
+    }
 }
 
 impl Directory {
@@ -88,18 +109,15 @@ impl Directory {
                 )
             }),
             None => {
-                let (directory, turn) = (self.clone(), self.listing.clone().lock_owned().await);
-                let list = move |store: &Store| {
-                    let _turn = turn;
-                    directory.published_here(store, &query)
-                };
+                let (directory, mut last) = (self.clone(), self.listing.clone().lock_owned().await);
+                let list = move |store: &Store| directory.published_here(store, &mut last, &query);
                 self.store.read(list).await
             }
         }
     }
 
     /// A page's token is the number of rooms that come before it.
-    fn published_here(&self, store: &Store, query: &Query) -> Result<Page> {
+    fn published_here(&self, store: &Store, last: &mut LastListed, query: &Query) -> Result<Page> {
         let start = query.since.as_deref().filter(|since| !since.is_empty()).map(str::parse);
         let start: usize = start.transpose().map_err(MatrixError::invalid_param)?.unwrap_or(0);
         let limit = query.limit.and_then(|limit| usize::try_from(limit).ok());
@@ -111,20 +129,19 @@ impl Directory {
             _ => store.published_rooms()?,
         };
         let mut found = Vec::new();
-        for room in BTreeSet::from_iter(listed).iter().filter_map(|id| self.live_room(id)) {
-            let summary = Summary::of(&room.view())?;
+        for room in last.look_up(&self.rooms, listed).filter(|room| is_live(room)) {
+            let summary = self.summaries.of(room)?;
             let is_shown = summary.is_for_anybody() && passes(&query.filter, &summary.room);
             found.extend(is_shown.then_some(summary));
         }
-        found.sort_by_cached_key(|Summary { room, .. }| {
-            (Reverse(room.num_joined_members), room.room_id.clone())
-        });
+        // They are in the order of their IDs, which this keeps among equals.
+        found.sort_by_key(|summary| Reverse(summary.room.num_joined_members));
         let end = start.saturating_add(limit);
         Ok(Page {
             next_batch: (end < found.len()).then(|| end.to_string()),
             prev_batch: (start > 0).then(|| start.saturating_sub(limit).to_string()),
             total_room_count_estimate: Some(found.len() as u64),
-            chunk: found.into_iter().skip(start).take(limit).collect(),
+            chunk: found.into_iter().skip(start).take(limit).map(Arc::unwrap_or_clone).collect(),
         })
     }
 

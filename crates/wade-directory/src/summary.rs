@@ -11,7 +11,7 @@ use wade_graph::{HistoryVisibility, Membership, Prefix};
 use wade_http::Result;
 use wade_rooms::View;
 
-use crate::Directory;
+use crate::{Directory, children::json_bytes};
 
 #[derive(Clone, Debug)]
 pub struct Summary {
@@ -50,6 +50,11 @@ impl From<RoomSummary> for Summary {
 impl Summary {
     pub(crate) fn is_space(&self) -> bool {
         self.room.room_type == Some(RoomType::Space)
+    }
+
+    /// Roughly the bytes of memory that it points to.
+    pub(crate) fn weight(&self) -> usize {
+        json_bytes(&self.room)
     }
 
     /// Whether anybody could read the room, join it or knock on it.

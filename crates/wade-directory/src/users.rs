@@ -1,26 +1,34 @@
-//! Looking for users among the members of public rooms and of the searcher's own.
+//! Looking for users among the members of public rooms and of the searcher's own, and among our own
+//! accounts if the operator wants that.
 //!
 //! Nothing is done for this when an event arrives. A search brings each room's [`Names`] up to date
 //! from the difference between two states, so a correction needs no special care.
 
 mod names;
+mod roster;
+mod signature;
+mod term;
 
 use std::{
     collections::{HashMap, HashSet},
     sync::Arc,
 };
 
-use ruma::{OwnedRoomId, OwnedUserId, UserId, events::StateEventType};
+use parking_lot::Mutex;
+use ruma::{OwnedRoomId, OwnedUserId, RoomId, UserId, events::StateEventType};
 use serde::Serialize;
 use serde_json::Value;
-use wade_graph::{EventIndex, Graph, HistoryVisibility, Membership};
-use wade_limits::{
-    directory::{MEMBERS_READ, NAMES_BYTES},
-    reading::SEARCH_WORDS,
-};
-use wade_rooms::{Result, Rooms, View};
+use wade_graph::{EventIndex, Graph, HistoryVisibility, Membership, State};
+use wade_limits::directory::{MEMBERS_READ, NAMES_BYTES};
+use wade_rooms::{Result, Room, Rooms, View};
+use wade_store::{Store, StreamPosition, accounts::Profile};
 
-use self::names::Names;
+use self::{
+    names::Names,
+    roster::{KnownRoom, Roster},
+    signature::Signature,
+    term::Term,
+};
 use crate::cache::{self, ByteCache};
 
 /// Clones share their memory of names.
@@ -28,6 +36,7 @@ use crate::cache::{self, ByteCache};
 pub struct UserDirectory {
     rooms: Rooms,
     names: Arc<ByteCache<OwnedRoomId, Names>>,
+    roster: Arc<Mutex<Roster>>,
 }
 
 #[derive(Default, Serialize)]
@@ -49,93 +58,107 @@ struct FoundUser {
     avatar_url: Option<String>,
 }
 
+impl From<(OwnedUserId, Profile)> for FoundUser {
+    fn from((user_id, profile): (OwnedUserId, Profile)) -> Self {
+        Self {
+            user_id,
+            display_name: profile.displayname,
+            avatar_url: profile.avatar_url.map(String::from),
+        }
+    }
+}
+
 /// Why the searcher may know of a room's members. Those who are closer come first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Access {
     PrivateAndJoined,
+    /// Not by a room, but by an account on this server.
+    Local,
     PublicAndJoined,
     Public,
 }
 
-/// How well a member matches, the best first.
+/// Where a match is. A room is named by its place among those that were searched.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Fit {
-    WholeWords,
-    Beginnings,
+enum Source<'r> {
+    Room(usize, EventIndex),
+    Account(&'r UserId),
 }
 
-struct Term {
-    /// The words that are looked for, in lower case.
-    words: Vec<String>,
-    /// Our users whose profiles match, by their IDs in lower case. In a room they may have other names.
-    profiles: HashMap<String, Fit>,
-}
-
-impl Term {
-    fn new(term: &str, profiles: Vec<(OwnedUserId, String)>) -> Self {
-        let words = term.split_whitespace().take(SEARCH_WORDS).map(str::to_lowercase).collect();
-        let mut term = Self { words, profiles: HashMap::new() };
-        for (user, name) in profiles {
-            let fit = term.fit(&names::line_of(user.as_str(), &name));
-            term.profiles.extend(fit.map(|fit| (user.as_str().to_lowercase(), fit)));
-        }
-        term
-    }
-
-    /// The better of how a member's line and their profile match.
-    fn fit_member(&self, line: &str) -> Option<Fit> {
-        let by_profile = line.split_once(' ').and_then(|(user, _)| self.profiles.get(user));
-        self.fit(line).into_iter().chain(by_profile.copied()).min()
-    }
-
-    /// `None` unless each of the words begins some word of `line`.
-    fn fit(&self, line: &str) -> Option<Fit> {
-        // Not every script has spaces, so only ASCII letters and digits are taken to continue a word.
-        let continues = |next: Option<char>| next.is_some_and(|it| it.is_ascii_alphanumeric());
-        let fit_at = |(at, word): (usize, &str)| {
-            let is_inside =
-                continues(line[..at].chars().next_back()) && continues(word.chars().next());
-            let is_whole = !continues(line[at + word.len()..].chars().next());
-            (!is_inside).then_some(if is_whole { Fit::WholeWords } else { Fit::Beginnings })
-        };
-        let mut worst = None;
-        for word in &self.words {
-            worst = worst.max(Some(line.match_indices(word).filter_map(fit_at).min()?));
-        }
-        worst
-    }
+/// One search's way through the rooms.
+struct Visit<'v> {
+    directory: &'v UserDirectory,
+    term: &'v Term,
+    joined: HashSet<OwnedRoomId>,
+    /// The commits up to here are accounted for.
+    position: StreamPosition,
+    /// How many more member events it may read.
+    budget: usize,
 }
 
 impl UserDirectory {
     pub fn new(rooms: Rooms) -> Self {
-        Self { rooms, names: cache::of_size(NAMES_BYTES) }
+        Self { rooms, names: cache::of_size(NAMES_BYTES), roster: Arc::default() }
     }
 
-    /// This blocks.
-    pub fn search(&self, searcher: &UserId, term: &str, limit: usize) -> Result<FoundUsers> {
-        let views = self.rooms_open_to(searcher)?;
-        let Some((_, any)) = views.first() else { return Ok(FoundUsers::default()) };
-        let term = Term::new(term, any.store().display_names()?);
-        let (mut found, mut matches) = (FoundUsers::default(), Vec::new());
-        let mut budget = MEMBERS_READ;
-        for (room, (access, view)) in views.iter().enumerate() {
-            let Some(names) = self.names_in(view, &mut budget)? else {
+    /// An account that is in use and `is_listed` is found whatever rooms it is in. This blocks.
+    pub fn search(
+        &self,
+        store: &Store,
+        searcher: &UserId,
+        term: &str,
+        limit: usize,
+        is_listed: impl Fn(&UserId) -> bool,
+    ) -> Result<FoundUsers> {
+        let mut roster = self.roster.lock();
+        let position = roster.refresh(store)?.position;
+        let Roster { rooms, accounts, .. } = &mut *roster;
+        let (mut term, mut found, mut matches) =
+            (Term::new(term), FoundUsers::default(), Vec::new());
+        for (user, account) in &*accounts {
+            let fit = term.may_fit(&account.signature).then(|| term.fit(&account.line));
+            let Some(fit) = fit.flatten() else { continue };
+            if account.has_name {
+                term.add_profile(user, fit);
+            }
+            if account.is_in_use && is_listed(user) {
+                matches.push((fit, Access::Local, Source::Account(user)));
+            }
+        }
+
+        let own = store.memberships(searcher)?.into_iter();
+        let joined =
+            own.filter(|it| it.membership == Membership::Join).map(|it| it.room_id).collect();
+        let mut visit =
+            Visit { directory: self, term: &term, joined, position, budget: MEMBERS_READ };
+        let mut searched = Vec::new();
+        for (access, id, known) in visit.rooms_to_search(rooms)? {
+            let Some(names) = visit.names_in(&id, known.state)? else {
                 found.limited = true;
                 continue;
             };
-            found.partial_state |= view.status().state.is_partial();
+            if let Some(Some(kept)) = rooms.get_mut(&id).filter(|_| names.state == known.state) {
+                kept.signature = names.signature;
+            }
+            found.partial_state |= known.is_partial;
             let fits =
                 names.iter().filter_map(|(event, line)| Some((term.fit_member(line)?, event)));
-            let mut best = Vec::from_iter(fits.map(|(fit, event)| (fit, *access, room, event)));
+            let source = |event| Source::Room(searched.len(), event);
+            let mut best = Vec::from_iter(fits.map(|(fit, event)| (fit, access, source(event))));
             // One more than the limit shows that there are more, and another may be the searcher.
             best.sort_unstable();
             matches.extend(best.into_iter().take(limit + 2));
+            searched.push(id);
         }
         matches.sort_unstable();
 
         let mut seen = HashSet::new();
-        for (_, access, room, event) in matches {
-            let Some(user) = describe(&views[room].1, event, &term)? else { continue };
+        for (_, access, source) in matches {
+            let member = match source {
+                Source::Room(room, event) => self.member(&searched[room], event, &term)?,
+                Source::Account(user) => Some(FoundUser::from((user.into(), Profile::default()))),
+            };
+            let Some(user) = member else { continue };
             // One is not one's own acquaintance.
             if access == Access::PrivateAndJoined && user.user_id == searcher
                 || !seen.insert(user.user_id.clone())
@@ -145,37 +168,97 @@ impl UserDirectory {
                 found.limited = true;
                 break;
             }
-            found.results.push(user);
+            // Our own users are shown with their profile, and others as they appear in the room.
+            let profile = store.profile(&user.user_id)?;
+            found.results.push(match profile {
+                Some(profile) => FoundUser::from((user.user_id, profile)),
+                None => user,
+            });
         }
         Ok(found)
     }
 
-    fn rooms_open_to(&self, searcher: &UserId) -> Result<Vec<(Access, View)>> {
-        let mut open = Vec::new();
-        for room in self.rooms.all().into_iter().filter(|room| room.status().is_live()) {
-            let view = room.view();
-            let membership = view.status().state.known_membership(&view, searcher)?;
-            match (is_public(&view)?, membership == Some(Membership::Join)) {
-                (false, false) => {}
-                (false, true) => open.push((Access::PrivateAndJoined, view)),
-                (true, true) => open.push((Access::PublicAndJoined, view)),
-                (true, false) => open.push((Access::Public, view)),
+    /// `None` if the name that matched has since been redacted.
+    fn member(&self, room: &RoomId, member: EventIndex, term: &Term) -> Result<Option<FoundUser>> {
+        let Some(view) = self.rooms.get(room).map(|room| room.view()) else { return Ok(None) };
+        let member = view.shown(view.event(member)?)?.event;
+        let user = member.target().filter(|_| term.fit_member(&names::line(&member)).is_some());
+        let content: Value = member.content_as().unwrap_or_default();
+        let text = |field: &str| content[field].as_str().map(String::from);
+        Ok(user.map(|user| FoundUser {
+            user_id: user.to_owned(),
+            display_name: text("displayname"),
+            avatar_url: text("avatar_url"),
+        }))
+    }
+}
+
+impl Visit<'_> {
+    /// The rooms that are open to the searcher and may have a match, the closest first.
+    fn rooms_to_search(
+        &self,
+        rooms: &mut HashMap<OwnedRoomId, Option<KnownRoom>>,
+    ) -> Result<Vec<(Access, OwnedRoomId, KnownRoom)>> {
+        let (mut open, mut left) = (Vec::new(), Vec::new());
+        for (id, kept) in rooms.iter_mut() {
+            let known = match kept {
+                Some(known) => &*known,
+                None => {
+                    // A new room is on disk a moment before it can be found.
+                    let Some(room) = self.directory.rooms.get(id) else { continue };
+                    let (view, is_lasting) = self.view_of(&room)?;
+                    if !view.status().is_live() {
+                        left.extend(is_lasting.then(|| id.clone()));
+                        continue;
+                    }
+                    let known = self.learn(&view)?;
+                    *kept = is_lasting.then_some(known);
+                    &{ known }
+                }
+            };
+            // An answer says whether a room with partial state was open to the search.
+            if known.is_partial || self.term.may_fit_a_member(&known.signature) {
+                let access = match (known.is_public, self.joined.contains(id)) {
+                    (false, false) => continue,
+                    (false, true) => Access::PrivateAndJoined,
+                    (true, true) => Access::PublicAndJoined,
+                    (true, false) => Access::Public,
+                };
+                open.push((access, id.clone(), *known));
             }
         }
-        open.sort_by_key(|(access, _)| *access);
+        left.iter().for_each(|id| _ = rooms.remove(id));
+        open.sort_by_key(|(access, ..)| *access);
         Ok(open)
     }
 
-    /// `None` if events would have to be read, and the search has read its `budget` of them.
-    fn names_in(&self, view: &View, budget: &mut usize) -> Result<Option<Arc<Names>>> {
-        let (state, known) = (view.status().state.known(), self.names.get(view.id()));
-        if *budget == 0 || known.as_ref().is_some_and(|names| names.state == state) {
+    /// Also says whether its state lasts until the room's next change. A status may lag behind the index of those.
+    fn view_of(&self, room: &Room) -> Result<(View, bool)> {
+        let view = room.view();
+        let marked = view.mark(self.position)?.map(|mark| mark.state);
+        let is_lasting = marked == Some(view.status().state);
+        Ok((view, is_lasting))
+    }
+
+    fn learn(&self, view: &View) -> Result<KnownRoom> {
+        let (state, is_partial) = (view.status().state.known(), view.status().state.is_partial());
+        let names = self.directory.names.peek(view.id()).filter(|names| names.state == state);
+        let signature = names.map_or(Signature::FULL, |names| names.signature);
+        Ok(KnownRoom { state, is_partial, is_public: is_public(view)?, signature })
+    }
+
+    /// `None` if events would have to be read, and the search has read its budget of them.
+    fn names_in(&mut self, id: &RoomId, state: State) -> Result<Option<Arc<Names>>> {
+        let UserDirectory { rooms, names: kept, .. } = self.directory;
+        let known = kept.get(id);
+        if self.budget == 0 || known.as_ref().is_some_and(|names| names.state == state) {
             return Ok(known);
         }
-        let (names, read) = known.unwrap_or_default().updated(view, state)?;
+        let Some(room) = rooms.get(id) else { return Ok(known) };
+        let (names, read) = known.unwrap_or_default().updated(&room.view(), state)?;
         let names = Arc::new(names);
-        *budget = budget.saturating_sub(read);
-        self.names.insert(view.id().to_owned(), names.clone());
+        self.budget = self.budget.saturating_sub(read);
+        kept.insert(id.to_owned(), names.clone());
         Ok(Some(names))
     }
 }
@@ -186,19 +269,4 @@ fn is_public(view: &View) -> Result<bool> {
     let rules: Value = rules.and_then(|event| event.content_as()).unwrap_or_default();
     Ok(rules["join_rule"] == "public"
         || HistoryVisibility::in_state(view, state)? == HistoryVisibility::WorldReadable)
-}
-
-/// Our own users are shown with their profile, and others as they appear in the room. `None` if the
-/// name that matched has since been redacted.
-fn describe(view: &View, member: EventIndex, term: &Term) -> Result<Option<FoundUser>> {
-    let member = view.shown(view.event(member)?)?.event;
-    let user = member.target().filter(|_| term.fit_member(&names::line(&member)).is_some());
-    let Some(user_id) = user.map(ToOwned::to_owned) else { return Ok(None) };
-    let content: Value = member.content_as().unwrap_or_default();
-    let text = |field: &str| content[field].as_str().map(String::from);
-    let (display_name, avatar_url) = match view.store().profile(&user_id)? {
-        Some(profile) => (profile.displayname, profile.avatar_url.map(String::from)),
-        None => (text("displayname"), text("avatar_url")),
-    };
-    Ok(Some(FoundUser { user_id, display_name, avatar_url }))
 }

@@ -158,7 +158,7 @@ impl Directory {
     ) -> Result<Option<Hierarchy>> {
         let alone = |room| Hierarchy { room, children: vec![], inaccessible_children: vec![] };
         if let Some(room) = self.live_room(&stop.room_id) {
-            let ours = Parent::of(&room, suggested_only).await?;
+            let ours = self.as_parent(&room, suggested_only).await?;
             if knows_children(&room) || !ours.summary.is_space() {
                 return Ok(Some(alone(ours)));
             }

@@ -6,7 +6,6 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{StreamExt, TryStreamExt, stream};
 use ruma::{
     DeviceId, OneTimeKeyAlgorithm, OwnedDeviceId, OwnedOneTimeKeyId, OwnedUserId, ServerName,
     UserId, api::federation::keys::claim_keys::v1 as claim, encryption, serde::Raw,
@@ -14,7 +13,11 @@ use ruma::{
 use serde::Serialize;
 use wade_http::{MatrixError, Result};
 use wade_limits::{RateLimiter, RateLimits, encryption as limits};
-use wade_store::{Batch, Store, change_index::Kind, encryption::OneTimeKey};
+use wade_store::{
+    Batch, Store,
+    change_index::Kind,
+    encryption::{KeyByDevice, OneTimeKey, WantedKey},
+};
 
 use crate::{
     checks,
@@ -129,57 +132,48 @@ impl OneTimeKeys {
     }
 
     async fn claim_local(&self, claims: Claims, is_stranger: bool) -> Result<claim::OneTimeKeys> {
-        let claim_from = |(user, wanted): (OwnedUserId, Wanted)| async move {
-            let (_lock, keys, owner) = (self.locks.lock(&user).await, self.clone(), user.clone());
-            let (claimed, batch) =
-                self.store.read(move |_| keys.take(&owner, &wanted, is_stranger)).await?;
+        let (mut claims, mut claimed) = (claims.into_iter(), claim::OneTimeKeys::new());
+        while claims.len() > 0 {
+            let part = Claims::from_iter(claims.by_ref().take(limits::CLAIMS_AT_ONCE));
+            let _locks = self.locks.lock_each(&Vec::from_iter(part.keys().map(|it| &**it))).await;
+            let this = self.clone();
+            let (keys, batch) = self.store.read(move |_| this.take(&part, is_stranger)).await?;
             if !batch.is_empty() {
                 self.store.commit(batch).await?;
             }
-            Ok::<_, MatrixError>((user, claimed))
-        };
-        let claims = stream::iter(Vec::from_iter(claims.into_iter().map(claim_from)));
-        let mut claimed: claim::OneTimeKeys =
-            claims.buffer_unordered(limits::CLAIMS_AT_ONCE).try_collect().await?;
-        claimed.retain(|_, keys| !keys.is_empty());
+            for ((user, device), key) in keys {
+                let id = OwnedOneTimeKeyId::try_from(format!("{}:{}", key.algorithm, key.name));
+                let json = Raw::from_json_string(key.json).map_err(MatrixError::internal)?;
+                let by_id = [(id.map_err(MatrixError::internal)?, json)].into();
+                claimed.entry(user).or_default().insert(device, by_id);
+            }
+        }
         Ok(claimed)
     }
 
     /// Each device's oldest one-time key, or its fallback key if it has none to spare, and the
     /// batch that must be on disk before they are given.
-    fn take(
-        &self,
-        user: &UserId,
-        wanted: &Wanted,
-        is_stranger: bool,
-    ) -> Result<(BTreeMap<OwnedDeviceId, KeysById>, Batch)> {
-        let (mut claimed, mut batch) = (BTreeMap::new(), Batch::default());
+    fn take(&self, claims: &Claims, is_stranger: bool) -> Result<(KeyByDevice, Batch)> {
         // Going by the devices that exist bounds the work, however many the claim makes up.
-        for device in self.store.devices(user)?.into_iter().map(|device| device.device_id) {
-            let Some(algorithm) = wanted.get(&device).map(OneTimeKeyAlgorithm::as_str) else {
-                continue;
-            };
-            let may_have_one = |_: &OneTimeKey| {
-                !is_stranger
-                    || self.claims_by_strangers.admit(&(user.to_owned(), device.clone())).is_ok()
-            };
-            let oldest = self.store.oldest_one_time_key(user, &device, algorithm)?;
-            let key = if let Some(key) = oldest.filter(may_have_one) {
-                batch.claim_one_time_key(user, &device, &key, limits::CLAIMED_KEYS);
-                key
-            } else if let Some(key) = self.store.fallback_key(user, &device, algorithm)? {
-                if self.stock(user, &device)?.unused_fallback.contains(&key.algorithm) {
-                    batch.use_fallback_key(user, &device, &key);
-                }
-                key
-            } else {
-                continue;
-            };
-            let id = OwnedOneTimeKeyId::try_from(format!("{}:{}", key.algorithm, key.name));
-            let json = Raw::from_json_string(key.json).map_err(MatrixError::internal)?;
-            claimed.insert(device, [(id.map_err(MatrixError::internal)?, json)].into());
+        let devices = self.store.device_ids(claims.keys().map(|user| &**user))?;
+        let mut wanted = Vec::<WantedKey>::new();
+        for (user, devices) in &devices {
+            let named = devices.iter().filter_map(|device| claims[user].get_key_value(device));
+            wanted
+                .extend(named.map(|(device, algorithm)| (&**user, &**device, algorithm.as_str())));
         }
-        Ok((claimed, batch))
+        let (mut keys, mut batch) = (self.store.oldest_one_time_keys(&wanted)?, Batch::default());
+        keys.retain(|device, _| !is_stranger || self.claims_by_strangers.admit(device).is_ok());
+        batch.claim_one_time_keys(&keys, limits::CLAIMED_KEYS);
+
+        wanted.retain(|&(user, device, _)| !keys.contains_key(&(user.into(), device.into())));
+        for ((user, device), (key, is_used)) in self.store.fallback_keys(&wanted)? {
+            if !is_used {
+                batch.use_fallback_key(&user, &device, &key);
+            }
+            keys.insert((user, device), key);
+        }
+        Ok((keys, batch))
     }
 }
 

@@ -24,6 +24,13 @@ impl Signed {
         Ok(Self::of(&parse_tree(json)?))
     }
 
+    /// A device's key, with its display name.
+    pub(crate) fn parse_named(json: &str, name: Option<String>) -> Result<Self> {
+        let mut tree = parse_tree(json)?;
+        set_display_name(&mut tree, name);
+        Ok(Self::of(&tree))
+    }
+
     /// `None` if it is malformed, too large, or another user's.
     pub(crate) fn parse_key_of(user: &UserId, json: &str) -> Option<Self> {
         let json = Some(json).filter(|json| json.len() <= limits::IDENTITY_KEY_BYTES)?;
@@ -110,12 +117,7 @@ impl Signed {
 
     /// Replaces `unsigned`, which is the server's to fill.
     pub(crate) fn set_display_name(&mut self, name: Option<String>) {
-        self.edit(|tree| {
-            tree.remove("unsigned");
-            if let Some(name) = name {
-                object_in(tree, "unsigned").insert("device_display_name".to_owned(), name.into());
-            }
-        });
+        self.edit(|tree| set_display_name(tree, name));
     }
 
     fn signatures_of(&self, user: &UserId) -> CanonicalJsonObject {
@@ -157,6 +159,13 @@ impl Serialize for Signed {
 
 fn parse_tree(json: &str) -> Result<CanonicalJsonObject> {
     serde_json::from_value(checks::shallow(json)?).map_err(MatrixError::bad_json)
+}
+
+fn set_display_name(tree: &mut CanonicalJsonObject, name: Option<String>) {
+    tree.remove("unsigned");
+    if let Some(name) = name {
+        object_in(tree, "unsigned").insert("device_display_name".to_owned(), name.into());
+    }
 }
 
 /// The object in `field`, which replaces anything else that is there.

@@ -25,30 +25,39 @@ pub(crate) struct UserKeys {
     pub user_signing: Option<Signed>,
 }
 
+/// Other servers are not told a device's name, which often gives its owner's name and their hardware.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Names {
+    Shown,
+    Hidden,
+}
+
 impl UserKeys {
     /// The keys of one of our own users.
-    pub(crate) fn load(store: &Store, user: &UserId) -> Result<Self> {
-        let mut devices = BTreeMap::new();
-        for device in store.device_identities(user)? {
-            if let Some(mut keys) = Signed::parse_if_any(device.keys.as_deref())? {
-                keys.set_display_name(device.display_name);
-                devices.insert(device.device_id, keys);
-            }
-        }
-        let keys = store.cross_signing_keys(user)?;
-        Ok(Self {
-            devices,
-            master: Signed::parse_if_any(keys.master.as_deref())?,
-            self_signing: Signed::parse_if_any(keys.self_signing.as_deref())?,
-            user_signing: Signed::parse_if_any(keys.user_signing.as_deref())?,
-        })
+    pub(crate) fn load(store: &Store, user: &UserId, names: Names) -> Result<Self> {
+        Ok(Self::load_each(store, &[user], names)?.remove(user).unwrap_or_default())
     }
 
-    /// The same for another server. A device's name often tells its owner's name and their hardware.
-    pub(crate) fn load_without_names(store: &Store, user: &UserId) -> Result<Self> {
-        let mut keys = Self::load(store, user)?;
-        keys.devices.values_mut().for_each(|device| device.set_display_name(None));
-        Ok(keys)
+    /// The same for each of `users`, in two round trips.
+    pub(crate) fn load_each(
+        store: &Store,
+        users: &[&UserId],
+        names: Names,
+    ) -> Result<ByUser<Self>> {
+        let mut all = ByUser::from_iter(users.iter().map(|&it| (it.to_owned(), Self::default())));
+        for device in store.device_identities(users)? {
+            let Some(json) = device.keys else { continue };
+            let name = device.display_name.filter(|_| names == Names::Shown);
+            let devices = &mut all.entry(device.user_id).or_default().devices;
+            devices.insert(device.device_id, Signed::parse_named(&json, name)?);
+        }
+        for (user, stored) in store.cross_signing_keys_of(users)? {
+            let keys = all.entry(user).or_default();
+            keys.master = Signed::parse_if_any(stored.master.as_deref())?;
+            keys.self_signing = Signed::parse_if_any(stored.self_signing.as_deref())?;
+            keys.user_signing = Signed::parse_if_any(stored.user_signing.as_deref())?;
+        }
+        Ok(all)
     }
 
     /// Roughly the memory that the keys take.

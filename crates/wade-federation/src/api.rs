@@ -31,6 +31,7 @@ mod openid;
 mod pace;
 pub(crate) mod peer;
 mod present;
+mod primers;
 mod query;
 mod read_limiter;
 mod referral;
@@ -63,7 +64,8 @@ use wade_resync::{
 use self::{about::Delegation, membership::Resident, peer::RequestChecker};
 pub(crate) use self::{
     entry_rates::EntryRates, key_hints::KeyHintCache, large_answer::Streams,
-    large_transaction::LargeTransactions, pace::count_answer, read_limiter::ReadLimiter,
+    large_transaction::LargeTransactions, pace::count_answer, primers::Primers,
+    read_limiter::ReadLimiter,
 };
 use crate::gate;
 
@@ -94,6 +96,7 @@ wade_http::services! {
         pub(crate) one_time_keys: OneTimeKeys,
         pub(crate) openid_tokens: OpenIdTokens,
         pub(crate) peer_clients: PeerClients,
+        pub(crate) primers: Primers,
         pub(crate) request_checker: RequestChecker,
         pub(crate) entry_rates: EntryRates,
         pub(crate) snapshots: Snapshots,
@@ -112,7 +115,7 @@ wade_http::services! {
         pub(crate) gossip: Gossip,
         pub(crate) repair: Repair,
         pub(crate) rooms: Rooms,
-        pub(crate) servers: Arc<wade_graph::ServerAcl>,
+        pub(crate) servers: wade_blocklist::Blocklist,
         pub(crate) store: Store,
         pub(crate) streams: Streams,
     }
@@ -147,7 +150,7 @@ impl Api {
             .with_body_limit(sizes::EVENT_REQUEST, |routes| {
                 routes
                     .serve(invite::invite)
-                    .serve(membership::send_join)
+                    .serve_with_raw(membership::send_join)
                     .serve_raw(Method::PUT, SEND_JOIN_V1, membership::send_join_v1)
                     .serve(membership::send_leave)
                     .serve_raw(Method::PUT, SEND_LEAVE_V1, membership::send_leave_v1)
@@ -184,11 +187,13 @@ impl Api {
             ExtensionMode::Extended => routes
                 .with_body_limit(sizes::DELEGATIONS, |routes| routes.serve(delegation::carry))
                 .serve(heads::heads)
+                .serve(heads::head_digests)
                 .serve(heads::missed)
                 .serve(present::present)
                 .serve(state::states)
                 .serve(chunk::chunk)
                 .serve(feed::feed)
+                .serve(primers::primer)
                 .serve(servers::servers)
                 .serve(member::member)
                 .serve(auth_events::auth_events)

@@ -5,18 +5,21 @@
 
 mod api;
 mod features;
+mod first_screen;
 mod gate;
 mod handshake_event;
 mod membership;
 mod policy_servers;
 mod preview;
+mod primer;
 mod reports;
 mod restricted;
 
 use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
 
-use axum::{Router, middleware::map_response_with_state};
+use axum::Router;
 use ruma::{OwnedServerName, serde::Base64};
+use tower::util::MapResponseLayer;
 pub use wade_delivery::outbound::{PeerReport, PeerReports};
 use wade_delivery::{
     gossip::{self, Gossip},
@@ -30,6 +33,7 @@ use wade_keys::KeyRing;
 use wade_keys::verify::Verifier;
 use wade_limits::RateLimits;
 use wade_net::Transport;
+pub use wade_net::{LastError, LastErrors};
 pub use wade_protocol::ExtensionMode;
 use wade_resync::{
     cross_check::{CrossChecks, digests::Digests},
@@ -39,6 +43,7 @@ use wade_resync::{
 };
 pub use wade_resync::{
     failure::RemoteError,
+    peer_client::Comparison,
     report::{Download, ResyncReport},
 };
 use wade_rooms::Rooms;
@@ -119,6 +124,7 @@ impl Federation {
             ..
         } = settings;
         let servers = transport.servers().clone();
+        rooms.keep_out(servers.clone());
         let streams = Streams::new(transport.uplink().clone());
         rooms.reach_policy_servers_through(policy_servers::Client(transport.clone()));
         if trust_witnesses {
@@ -197,7 +203,6 @@ impl Federation {
         if extension_mode == ExtensionMode::Extended {
             spawn_service("gossip rooms", gossip.clone().supervise());
         }
-        let resyncs = peer_clients.reports.clone();
         let large_transactions = api::LargeTransactions::new(peer_clients.bulk.clone());
         let remote = Remote::new(
             identity.clone(),
@@ -236,7 +241,11 @@ impl Federation {
         let (delivery, delegate_service) = Delivery::start(parts).await?;
         let delegation = Delegation(well_known);
         Ok(Self {
-            reports: Reports { delivery: delivery.clone(), resyncs },
+            reports: Reports::new(
+                identity.server_name.clone(),
+                delivery.clone(),
+                peer_clients.clone(),
+            ),
             api: Api {
                 servers,
                 appservices: features.appservices,
@@ -264,6 +273,7 @@ impl Federation {
                 keys,
                 verifier,
                 key_hint_cache: KeyHintCache::new(),
+                primers: api::Primers::default(),
                 read_limiter: ReadLimiter::new(),
                 gossip,
                 repair,
@@ -290,7 +300,8 @@ impl Federation {
 
     /// What the federation listener serves.
     pub fn router(&self) -> Router {
-        let count = map_response_with_state(self.api.streams.uplink.clone(), api::count_answer);
+        let uplink = self.api.streams.uplink.clone();
+        let count = MapResponseLayer::new(move |answer| api::count_answer(uplink, answer));
         self.api.clone().routes().into_router().layer(count)
     }
 }

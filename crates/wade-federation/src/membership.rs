@@ -41,8 +41,9 @@ use wade_resync::{
     failure::{Failure, RemoteError},
     peer_client::PeerClients,
 };
-use wade_rooms::{MembershipRecord, Room, RoomLocks, Rooms};
+use wade_rooms::{MembershipRecord, Room, Rooms};
 use wade_store::{Store, joins::BegunJoin};
+use wade_tasks::Turns;
 
 use self::{
     backfill::Recent, left_out_branches::SeenDepths, stuck_gaps::StuckGaps, told_states::ToldStates,
@@ -66,11 +67,11 @@ pub struct Remote {
     joins: Joins,
     /// Two residents may differ on a room's version, and only one of them must bring us in. A
     /// rejection takes its turn among them.
-    entries: RoomLocks,
+    entries: Arc<Turns<OwnedRoomId>>,
     refusals: join::Refusals,
     rejected_joins: join::RejectedJoins,
     late_joins: (mpsc::UnboundedSender<BegunJoin>, Arc<Mutex<mpsc::UnboundedReceiver<BegunJoin>>>),
-    backfills: RoomLocks,
+    backfills: Arc<Turns<OwnedRoomId>>,
     /// Told of each room whose join's feed has added history.
     fed: broadcast::Sender<OwnedRoomId>,
     stuck: StuckGaps,
@@ -104,7 +105,7 @@ impl Remote {
         rejoin_after: Duration,
     ) -> Self {
         let (late_sender, late_receiver) = mpsc::unbounded_channel();
-        let backfills = RoomLocks::default();
+        let backfills = Turns::new(1).into();
         let (silent, unfillable) = (Recent::new(), Recent::new());
         Self {
             identity,
@@ -113,7 +114,7 @@ impl Remote {
             peer_clients,
             cross_checks,
             joins,
-            entries: RoomLocks::default(),
+            entries: Turns::new(1).into(),
             refusals: join::Refusals::new(),
             rejected_joins: join::RejectedJoins::new(),
             late_joins: (late_sender, Mutex::new(late_receiver).into()),

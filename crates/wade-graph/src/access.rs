@@ -101,13 +101,4 @@ impl ServerAcl {
                 && patterns.is_allowed(server)
         })
     }
-
-    /// Whether the JSON of an event names a sender whose server is not allowed.
-    pub fn denies_sender_of(&self, event: &str) -> bool {
-        #[derive(serde::Deserialize)]
-        struct Sent {
-            sender: ruma::OwnedUserId,
-        }
-        serde_json::from_str::<Sent>(event).is_ok_and(|it| !self.allows(it.sender.server_name()))
-    }
 }

@@ -32,6 +32,11 @@ static DEFAULT_JOIN_RULES: LazyLock<Box<RawValue>> = LazyLock::new(|| {
     RawValue::from_string(r#"{"join_rule":"invite"}"#.to_owned()).expect("it is JSON")
 });
 
+/// All that the rules for a message read of its sender's member event.
+static JOINED: LazyLock<Box<RawValue>> = LazyLock::new(|| {
+    RawValue::from_string(r#"{"membership":"join"}"#.to_owned()).expect("it is JSON")
+});
+
 /// Why the rules do not allow an event.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
@@ -81,11 +86,8 @@ impl AuthEvents {
     /// Check 4 on a received event: these are the right events to cite, and they allow it.
     /// The caller knows whether any of them was itself rejected.
     pub fn check_cited(&self, version: RoomVersion, pdu: &Pdu) -> Result<(), Unauthorized> {
-        if pdu.names().any(|name| unescape(name).len() > MAX_NAME) {
-            return Err(Unauthorized(format!("a name in it is longer than {MAX_NAME} bytes")));
-        }
-        let by_id =
-            |id: &EventId| self.iter().find(|event| event.id() == id).map(|e| Subject::new(e));
+        check_names(pdu)?;
+        let by_id = |id: &EventId| self.with_id(id);
         let (rules, mut subject) = (&version.rules().authorization, Subject::new(pdu));
         // A room puts its own entry in the place of an auth event whose key nobody serves.
         let with_substitutes;
@@ -101,6 +103,25 @@ impl AuthEvents {
         }
         check_state_independent_auth_rules(rules, subject, by_id).map_err(Unauthorized)?;
         self.check(version, pdu)
+    }
+
+    /// Whether `message` passes check 4, given that it cites these and `join`, by which its sender has
+    /// joined. That event need then not be loaded. If this is false, ask [`Self::check_cited`].
+    pub fn allow_after(&self, version: RoomVersion, message: &Pdu, join: EventHash) -> bool {
+        let others = message.auth_events().iter().filter(|id| EventHash::of(id) != Some(join));
+        let others = Vec::from_iter(others.cloned());
+        let (rules, subject) =
+            (&version.rules().authorization, Subject::new(message).citing(&others));
+        message.is_plain_message()
+            && others.len() + 1 == message.auth_events().len()
+            && self.iter().all(|it| it.state_key() == Some(""))
+            && check_names(message).is_ok()
+            && check_state_independent_auth_rules(rules, subject, |id| self.with_id(id)).is_ok()
+            && self.check_with(version, message, Some(&JOINED)).is_ok()
+    }
+
+    fn with_id(&self, id: &EventId) -> Option<Subject<'_>> {
+        self.iter().find(|event| event.id() == id).map(|event| Subject::new(event))
     }
 
     /// Whether their verdict on `own`, a user's own join or leave that nobody has authorized, is also that on any
@@ -134,6 +155,16 @@ impl AuthEvents {
     }
 
     fn check_as_sent(&self, version: RoomVersion, pdu: &Pdu) -> Result<(), Unauthorized> {
+        self.check_with(version, pdu, None)
+    }
+
+    /// `membership` stands in for the content of the sender's member event, if that is not among these.
+    fn check_with(
+        &self,
+        version: RoomVersion,
+        pdu: &Pdu,
+        membership: Option<&RawValue>,
+    ) -> Result<(), Unauthorized> {
         self.check_federation(pdu)?;
         if let Some(verdict) = self.check_third_party_invite(pdu) {
             return verdict;
@@ -150,8 +181,12 @@ impl AuthEvents {
             {
                 return found.map(|levels| levels.with_content(excerpt));
             }
-            let is_join_rules = kind == TimelineEventType::RoomJoinRules;
-            found.or_else(|| is_join_rules.then(|| subject.with_content(&DEFAULT_JOIN_RULES)))
+            let stand_in = || match kind {
+                TimelineEventType::RoomJoinRules => Some(&**DEFAULT_JOIN_RULES),
+                TimelineEventType::RoomMember if state_key == pdu.sender() => membership,
+                _ => None,
+            };
+            found.or_else(|| stand_in().map(|content| subject.with_content(content)))
         };
         check_state_dependent_auth_rules(&version.rules().authorization, subject, state)
             .map_err(Unauthorized)
@@ -180,6 +215,13 @@ impl AuthEvents {
     }
 }
 
+fn check_names(pdu: &Pdu) -> Result<(), Unauthorized> {
+    match pdu.names().any(|name| unescape(name).len() > MAX_NAME) {
+        true => Err(Unauthorized(format!("a name in it is longer than {MAX_NAME} bytes"))),
+        false => Ok(()),
+    }
+}
+
 impl FromIterator<Arc<Event>> for AuthEvents {
     fn from_iter<I: IntoIterator<Item = Arc<Event>>>(events: I) -> Self {
         Self(events.into_iter().collect())
@@ -191,12 +233,20 @@ impl FromIterator<Arc<Event>> for AuthEvents {
 pub struct Standpoint(pub(crate) [u8; 32]);
 
 impl Pdu {
+    /// Whether the rules read nothing of its content.
+    fn is_message(&self) -> bool {
+        use TimelineEventType::{Reaction, RoomEncrypted, RoomMessage};
+        self.state_key().is_none() && matches!(self.kind(), Reaction | RoomEncrypted | RoomMessage)
+    }
+
+    /// Whether it is a message, and the state has its sender under the name that the rules ask for.
+    pub fn is_plain_message(&self) -> bool {
+        self.is_message() && self.sender() == self.stated_sender()
+    }
+
     /// `None` unless it is a message, of whose content the rules read nothing.
     pub fn standpoint(&self) -> Option<Standpoint> {
-        use TimelineEventType::{Reaction, RoomEncrypted, RoomMessage};
-        if self.state_key().is_some()
-            || !matches!(self.kind(), Reaction | RoomEncrypted | RoomMessage)
-        {
+        if !self.is_message() {
             return None;
         }
         let cited = self.auth_events().iter().map(|id| id.as_str());

@@ -39,6 +39,7 @@ pub use self::{
     membership::Membership,
     packing::{
         PackedPdu,
+        glance::Glance,
         own_membership::{CitedMembership, OwnMembership, VerifiedMembership},
     },
     policy::PolicyServer,

@@ -4,6 +4,7 @@
 //! hash, and the IDs of other events, for which it has numbers. Every packing is unpacked and
 //! compared before it is used, and an event that does not come back is kept as it is.
 
+pub(crate) mod glance;
 pub(crate) mod own_membership;
 mod phrases;
 

@@ -12,7 +12,7 @@ use http_body_util::BodyExt;
 use ruma::api::error::ErrorCode;
 use tokio::time;
 use tokio_util::sync::CancellationToken;
-use wade_limits::{Claim, Lease, Leases, Payer};
+use wade_limits::{Lease, Leases, Payer};
 
 use crate::{Caller, Connection, Incoming, MatrixError, Result};
 
@@ -28,7 +28,7 @@ pub(crate) struct Admitted<C> {
     pub(crate) request: Incoming,
     pub(crate) payer: Payer,
     /// To be held until the handler ends.
-    pub(crate) claim: Claim<Payer>,
+    pub(crate) claim: crate::connection::Handling,
 }
 
 /// Authenticates the caller, and adds `body` to `request`, which has only its head so far.

@@ -12,7 +12,7 @@ use axum::{
     response::Response,
 };
 use bytes::Bytes;
-use http::HeaderMap;
+use http::{HeaderMap, HeaderValue, header::CONNECTION};
 use hyper::body::{Frame, SizeHint};
 use ipnet::IpNet;
 use parking_lot::Mutex;
@@ -27,6 +27,10 @@ const REQUEST_OVERHEAD: usize = 8 << 10;
 /// A shorter answer fits in the socket's buffer, so it never waits in ours.
 const WORTH_CHARGING: usize = 4 << 10;
 
+/// Among more connections than this, a stranger's ends with its answer. Otherwise those that have had our key would
+/// fill the budget, and a server that has two open would lose one that is still waiting for it.
+const CROWD_OF_STRANGERS: usize = strangers::CONNECTIONS.total * 2 / 3;
+
 /// The budgets that all of a server's connections share. Clones share them too.
 #[derive(Clone)]
 pub struct Connections(Arc<Budgets>);
@@ -35,6 +39,7 @@ struct Budgets {
     trusted_proxies: Vec<IpNet>,
     strangers: Account,
     members: Account,
+    busy_members: Leases<Payer>,
     users: Account,
     unauthenticated_bytes: Leases<Payer>,
     users_arriving_bytes: Leases<Payer>,
@@ -59,6 +64,23 @@ struct Open {
     revoked: CancellationToken,
 }
 
+/// What a request is charged for until it has been handled.
+pub struct Handling {
+    _claim: Claim<Payer>,
+    busy: Option<(Connection, Payer)>,
+}
+
+impl Drop for Handling {
+    fn drop(&mut self) {
+        // One that has been closed must not push out another.
+        if let Some((connection, payer)) =
+            self.busy.take().filter(|it| !it.0.0.revoked.is_cancelled())
+        {
+            connection.charge_to(&payer);
+        }
+    }
+}
+
 impl Connections {
     /// Connections from `trusted_proxies` may name their caller in `X-Forwarded-For`.
     pub fn new(trusted_proxies: Vec<IpNet>) -> Self {
@@ -79,6 +101,7 @@ impl Connections {
                 members::REQUEST_BYTES,
                 Some(members::UNREAD_BYTES),
             ),
+            busy_members: Leases::new(members::BUSY_CONNECTIONS),
             users: account(users::CONNECTIONS, users::REQUEST_BYTES, None),
             unauthenticated_bytes: Leases::new(strangers::UNAUTHENTICATED_BYTES),
             users_arriving_bytes: Leases::new(users::ARRIVING_BYTES),
@@ -98,6 +121,12 @@ impl Connection {
     /// Resolves when the listener must close the connection, to make room for others.
     pub async fn revoked(&self) {
         self.0.revoked.cancelled().await;
+    }
+
+    /// Whether its address has no more connections as a stranger than one server needs: for our key, and to push.
+    pub fn is_one_of_few(&self) -> bool {
+        let payer = Payer::Stranger(self.0.remote.into());
+        self.0.budgets.strangers.connections.held_by(&payer) <= 2
     }
 
     /// Where a request came from. Each trusted proxy is believed about the one hop that it saw
@@ -125,23 +154,34 @@ impl Connection {
     }
 
     /// Charges an authenticated request, and from now on the connection, to `payer`.
-    pub fn admit(&self, payer: &Payer, body_bytes: usize) -> Result<Claim<Payer>, Exceeded> {
-        self.charge_to(payer);
-        self.account(payer).request_bytes.take(payer.clone(), REQUEST_OVERHEAD + body_bytes)
+    pub fn admit(&self, payer: &Payer, body_bytes: usize) -> Result<Handling, Exceeded> {
+        let (budgets, account) = (&self.0.budgets, self.account(payer));
+        let claim = account.request_bytes.take(payer.clone(), REQUEST_OVERHEAD + body_bytes);
+        let is_busy = claim.is_ok() && matches!(payer, Payer::Member(_));
+        self.charge(if is_busy { &budgets.busy_members } else { &account.connections }, payer);
+        Ok(Handling { _claim: claim?, busy: is_busy.then(|| (self.clone(), payer.clone())) })
     }
 
     /// Charges each part of an answer to `payer` until it has been written to the socket.
-    pub(crate) fn charge_answer(&self, payer: Payer, answer: Response) -> Response {
+    pub(crate) fn charge_answer(&self, payer: Payer, mut answer: Response) -> Response {
+        let strangers = &self.0.budgets.strangers.connections;
+        if matches!(payer, Payer::Stranger(_)) && strangers.used() > CROWD_OF_STRANGERS {
+            answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
         let Some(unread) = self.account(&payer).unread_bytes.clone() else { return answer };
         let revoked = self.0.revoked.clone();
         answer.map(|body| Body::new(ChargedBody { body, payer, unread, revoked }))
     }
 
-    /// The lease is new even if the payer is not, which makes this the last connection to be closed.
     fn charge_to(&self, payer: &Payer) {
+        self.charge(&self.account(payer).connections, payer);
+    }
+
+    /// The lease is new even if the payer is not, which makes this the last connection to be closed.
+    fn charge(&self, budget: &Leases<Payer>, payer: &Payer) {
         let mut lease = self.0.lease.lock();
         *lease = None;
-        *lease = Some(self.account(payer).connections.take(payer.clone(), 1, &self.0.revoked));
+        *lease = Some(budget.take(payer.clone(), 1, &self.0.revoked));
     }
 
     fn account(&self, payer: &Payer) -> &Account {
@@ -223,5 +263,37 @@ mod tests {
         assert_eq!(origin("10.0.0.1", &["192.0.2.9, 192.0.2.1"]), "192.0.2.1");
         assert_eq!(origin("::ffff:10.0.0.1", &["192.0.2.9, 192.0.2.1", "10.0.0.2"]), "192.0.2.1");
         assert_eq!(origin("10.0.0.1", &["192.0.2.9, nonsense"]), "10.0.0.1");
+    }
+
+    #[test]
+    fn a_stranger_that_has_its_answer_makes_room_only_in_a_crowd() {
+        let (budgets, address) = (Connections::new(Vec::new()), IpAddr::from([192, 0, 2, 1]));
+        let closes = |payer| {
+            let answer = budgets.open(address).charge_answer(payer, Response::default());
+            answer.headers().contains_key(CONNECTION)
+        };
+        let stranger = || Payer::Stranger(address.into());
+        assert!(!closes(stranger()));
+        let crowd = Vec::from_iter((0..CROWD_OF_STRANGERS).map(|_| budgets.open(address)));
+        assert!(!crowd[0].is_one_of_few() && budgets.open([192, 0, 2, 2].into()).is_one_of_few());
+        assert!(closes(stranger()) && !closes(Payer::Member("member".try_into().unwrap())));
+    }
+
+    #[test]
+    fn idle_members_make_way_for_one_that_has_many_requests_under_way() {
+        let budgets = Connections::new(Vec::new());
+        let ask = |name: String| {
+            let connection = budgets.open([192, 0, 2, 1].into());
+            let handling = connection.admit(&Payer::Member(name.try_into().unwrap()), 0).unwrap();
+            (connection, handling)
+        };
+        let is_closed = |connection: &Connection| connection.0.revoked.is_cancelled();
+        let idle = Vec::from_iter((0..members::CONNECTIONS.total).map(|n| ask(format!("s{n}")).0));
+
+        let busy = Vec::from_iter((0..32).map(|_| ask("newcomer".to_owned())));
+        assert!(!busy.iter().any(|(connection, _)| is_closed(connection)));
+
+        let answered = Vec::from_iter(busy.into_iter().map(|(connection, _)| connection));
+        assert_eq!(idle.iter().chain(&answered).filter(|it| is_closed(it)).count(), 32);
     }
 }

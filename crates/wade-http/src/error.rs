@@ -21,6 +21,7 @@ pub struct MatrixError {
     message: String,
     fields: Map<String, Value>,
     retry_after: Option<Duration>,
+    message_for_admins: Option<Box<str>>,
 }
 
 macro_rules! constructors {
@@ -45,6 +46,7 @@ impl MatrixError {
             message: message.to_string(),
             fields: Map::new(),
             retry_after: None,
+            message_for_admins: None,
         }
     }
 
@@ -86,6 +88,17 @@ impl MatrixError {
     /// Adds a `Retry-After` header, rounded up to whole seconds.
     pub fn with_retry_after(mut self, wait: Duration) -> Self {
         self.retry_after = Some(wait);
+        self
+    }
+
+    /// Adds a message that says more than others may know. It is sent only [to an admin](Self::as_told_to_an_admin).
+    pub fn with_message_for_admins(mut self, message: impl fmt::Display) -> Self {
+        self.message_for_admins = Some(message.to_string().into());
+        self
+    }
+
+    pub fn as_told_to_an_admin(mut self) -> Self {
+        self.message = self.message_for_admins.take().map_or(self.message, String::from);
         self
     }
 

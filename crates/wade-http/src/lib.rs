@@ -33,6 +33,7 @@ mod served;
 mod services;
 mod stream;
 mod unread_body;
+mod unstoppable;
 
 pub use self::{
     caller::{Anyone, Caller, Satisfies},

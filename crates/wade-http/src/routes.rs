@@ -9,17 +9,18 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{MethodFilter, on},
 };
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, Either};
 use http::{Method, StatusCode};
 use ruma::api::{IncomingRequest, error::ErrorCode, path_builder::PathBuilder};
 use tracing::Instrument;
-use wade_tasks::spawn;
+use wade_limits::Payer;
 
 use crate::{
     Caller, Connection, Connections, Fields, Incoming, MatrixError, Reply, Result, Satisfies,
     Served, UnreadBody,
     admission::{Admitted, admit},
     incoming::is_read_only,
+    unstoppable::Unstoppable,
 };
 
 /// One line of the table.
@@ -91,8 +92,7 @@ impl<S: Send + Sync + 'static> Routes<S> {
     {
         R::PATH_BUILDER.all_paths().fold(self, |routes, path| {
             routes.serve_raw(R::METHOD, path, move |state: T, caller: C, incoming: Incoming| {
-                let answer = incoming.parse().map(|request| handler(state, caller, request));
-                async move { answer?.await }
+                if_parsed(incoming.parse().map(|request| handler(state, caller, request)))
             })
         })
     }
@@ -109,9 +109,7 @@ impl<S: Send + Sync + 'static> Routes<S> {
     {
         R::PATH_BUILDER.all_paths().fold(self, |routes, path| {
             routes.serve_raw(R::METHOD, path, move |state: T, caller: C, incoming: Incoming| {
-                let answer =
-                    incoming.parse().map(|parsed| handler(state, caller, parsed, incoming));
-                async move { answer?.await }
+                if_parsed(incoming.parse().map(|parsed| handler(state, caller, parsed, incoming)))
             })
         })
     }
@@ -131,8 +129,7 @@ impl<S: Send + Sync + 'static> Routes<S> {
         R::PATH_BUILDER.all_paths().fold(self, |routes, path| {
             let leave_unread = |body| (Body::empty(), UnreadBody::new(body));
             routes.add(R::METHOD, path, leave_unread, move |state: T, caller: C, head, body| {
-                let answer = head.parse().map(|request| handler(state, caller, request, body));
-                async move { answer?.await }
+                if_parsed(head.parse().map(|request| handler(state, caller, request, body)))
             })
         })
     }
@@ -180,11 +177,13 @@ impl<S: Send + Sync + 'static> Routes<S> {
                 return Box::pin(run(handling, is_safe));
             }
             let (state, (body, unread)) = (Arc::clone(&state), split(body));
-            Box::pin(async move {
+            let paying = connection.clone();
+            // In a box of its own, so that a long poll does not keep the space for it.
+            let admission = Box::pin(async move {
                 let Admitted { caller, request, payer, claim } =
                     admit::<S, C>(&state, &connection, head, body, body_limit).await?;
                 let request = amend.into_iter().try_fold(request, Incoming::amended)?;
-                let handling = Box::pin(async move {
+                let handling: Handling = Box::pin(async move {
                     let (_claim, coding) = (claim, request.best_coding());
                     // A change has been made by then, and may itself have ended the session.
                     let recheck = is_safe.then(|| caller.recheck(&request, &state));
@@ -200,8 +199,9 @@ impl<S: Send + Sync + 'static> Routes<S> {
                     }
                     Ok(answer)
                 });
-                Ok(connection.charge_answer(payer, run(handling, is_safe).await?))
-            })
+                Ok((handling, payer))
+            });
+            Box::pin(run_if_admitted(admission, paying, is_safe))
         });
         let route = Route { method, path, body_limit };
         self.router = mount(self.router, &route, &endpoint);
@@ -228,6 +228,13 @@ impl<S: Send + Sync + 'static> Routes<S> {
             .method_not_allowed_fallback(async || unrecognized(StatusCode::METHOD_NOT_ALLOWED))
             .fallback_service(rest)
     }
+}
+
+/// An `async` block would have space for the handler twice: before it is awaited, and while it is.
+fn if_parsed<A>(
+    handling: Result<impl Future<Output = Result<A>>>,
+) -> impl Future<Output = Result<A>> {
+    handling.map_or_else(|error| Either::Right(async { Err(error) }), Either::Left)
 }
 
 fn unrecognized(status: StatusCode) -> MatrixError {
@@ -260,13 +267,24 @@ async fn dispatch(endpoint: Endpoint, request: Request, arity: usize) -> Result<
     endpoint(connection, Incoming::from_head(head, arity, ip).await?, body).await
 }
 
+type Handling = BoxFuture<'static, Result<Response>>;
+
+async fn run_if_admitted(
+    admission: BoxFuture<'static, Result<(Handling, Payer)>>,
+    connection: Connection,
+    is_safe: bool,
+) -> Result<Response> {
+    let (handling, payer) = admission.await?;
+    Ok(connection.charge_answer(payer, run(handling, is_safe).await?))
+}
+
 /// This future is dropped when the caller hangs up. That must not leave a change half made, so a
-/// handler that may change something runs as a task of its own.
-async fn run(handling: BoxFuture<'static, Result<Response>>, is_safe: bool) -> Result<Response> {
+/// handler that may change something goes on.
+async fn run(handling: Handling, is_safe: bool) -> Result<Response> {
     if is_safe {
         return handling.await;
     }
-    spawn(handling).await.map_err(MatrixError::internal)?
+    Unstoppable::new(handling).await.map_err(|_| MatrixError::internal("a handler has panicked"))?
 }
 
 /// The patterns that match `path`. An empty state key may be left out, with or without its slash.

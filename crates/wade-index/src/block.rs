@@ -3,9 +3,14 @@
 use std::{ops::Range, sync::Arc};
 
 use ruma::api::Direction;
-use wade_graph::Event;
+use wade_graph::{Event, Glance};
 use wade_rooms::{Display, LogIndex, Result, View};
-use wade_store::{log_index::ROWS_PER_BLOCK as ROWS, rooms::LogRow};
+use wade_store::{
+    log_index::{BlockSummary, ROWS_PER_BLOCK as ROWS},
+    rooms::LogRow,
+};
+
+use crate::words::{self, Field};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Block(pub(crate) u64);
@@ -21,6 +26,20 @@ impl Block {
 
     pub(crate) fn is_within(self, stretch: &Range<LogIndex>) -> bool {
         stretch.start <= self.places().start && self.places().end <= stretch.end
+    }
+
+    pub(crate) fn skim(self, view: &View) -> Result<(Vec<LogRow>, Vec<Glance>)> {
+        skim(view, self.places(), Direction::Forward, ROWS)
+    }
+
+    pub(crate) fn summary_of(self, events: &[Glance]) -> BlockSummary {
+        let times = || events.iter().map(|event| event.time);
+        BlockSummary {
+            number: self.0,
+            earliest: times().min().unwrap_or(0),
+            latest: times().max().unwrap_or(0),
+            words: words::filter_of(events.iter().filter_map(|it| Some(Field::text_of(it)?.1))),
+        }
     }
 
     /// The blocks that have no summary: those at the ends of each stretch, which may still grow,
@@ -82,6 +101,19 @@ pub(crate) fn read(
     let mut stored = stored.into_iter().map(Arc::new);
     let complete = |(event, row): (Option<_>, _)| Some((row, event.or_else(|| stored.next())?));
     Ok(rows.into_iter().filter_map(complete).collect())
+}
+
+/// Up to `limit` rows from one end of `places` that are shown and have not expired, and a glance at each.
+pub(crate) fn skim(
+    view: &View,
+    places: Range<LogIndex>,
+    direction: Direction,
+    limit: u64,
+) -> Result<(Vec<LogRow>, Vec<Glance>)> {
+    let (store, room) = (view.store(), view.number());
+    let rows = view.shown_rows(places, direction, Display::Quiet, limit as usize)?;
+    let events = store.glances(room, view.id(), &Vec::from_iter(rows.iter().map(|it| it.event)))?;
+    Ok((rows, events))
 }
 
 pub(crate) fn time_of(event: &Event) -> u64 {

@@ -9,18 +9,19 @@ use std::{
 
 use ruma::OwnedRoomId;
 use tokio::{sync::Mutex, time};
+use wade_graph::Glance;
 use wade_rooms::{Display, Error, LogIndex, Result, Room, Rooms, View};
 use wade_store::{
     Batch, Store,
     change_index::{Kind, Subject},
-    log_index::{BlockSummary, RelationRow},
+    log_index::RelationRow,
 };
 
 use crate::{
-    block::{self, Block, Source, time_of},
+    block::{self, Block, Source},
     mentions::Names,
     relations::Relation,
-    words::{Field, WordFilter},
+    sieve,
 };
 
 /// The pause between passes, so that one commit covers all that a busy room has had meanwhile.
@@ -213,15 +214,9 @@ impl Step {
             self.batch.set_relation(view.number(), &rel_type, &row);
         }
         if is_whole {
-            let times = || rows.iter().map(|(_, event)| time_of(event));
-            let texts = rows.iter().filter_map(|(_, event)| Some(Field::text_of(event)?.1));
-            let summary = BlockSummary {
-                number: block.0,
-                earliest: times().min().unwrap_or(0),
-                latest: times().max().unwrap_or(0),
-                words: WordFilter::of(texts).0,
-            };
-            self.batch.set_block_summary(view.number(), summary);
+            let events = Vec::from_iter(rows.iter().map(|(_, event)| Glance::of(event)));
+            self.batch.set_block_summary(view.number(), block.summary_of(&events));
+            self.batch.set_block_kinds(view.number(), block.0, sieve::filter_of(&events));
             self.names.file(view, &rows, &mut self.batch)?;
         }
         Ok(())

@@ -19,11 +19,7 @@ use wade_graph::{Event, EventIndex, Graph, Membership, Prefix};
 use wade_rooms::{ClientTransaction, LogIndex, Result, View};
 use wade_store::{Batch, rooms::LogRow};
 
-use crate::{
-    block::Block,
-    relations::Relation,
-    words::{Query, WordFilter},
-};
+use crate::{block::Block, relations::Relation, words::Query};
 
 const EVERYBODY: &str = "@room";
 
@@ -88,8 +84,8 @@ fn blocks_with(
         for summary in
             view.store().block_summaries(view.number(), first..end.min(first + FILTERS_AT_ONCE))?
         {
-            let (filter, places) = (WordFilter(summary.words), Block(summary.number).places());
-            if keywords.iter().any(|keyword| filter.may_match(keyword)) {
+            let places = Block(summary.number).places();
+            if keywords.iter().any(|keyword| keyword.may_match(&summary.words)) {
                 found.push(places.start.max(rows.start)..places.end.min(rows.end));
             }
         }

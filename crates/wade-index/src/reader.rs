@@ -30,7 +30,11 @@ pub trait Reader {
     /// The entry at a place, if the user may see it and it has not been redacted.
     fn intact_at(&self, place: LogIndex) -> Result<Option<LogEntry>> {
         let Some(entry) = shown_at(self.view(), place)? else { return Ok(None) };
-        Ok((!is_redacted(self.view(), &entry.event)? && self.may_see(&entry)?).then_some(entry))
+        Ok(self.sees_intact(&entry)?.then_some(entry))
+    }
+
+    fn sees_intact(&self, entry: &LogEntry) -> Result<bool> {
+        Ok(!is_redacted(self.view(), &entry.event)? && self.may_see(entry)?)
     }
 }
 

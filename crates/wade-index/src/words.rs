@@ -1,19 +1,16 @@
 //! What counts as a word, and a Bloom filter of a block's words.
 
-use std::{cell::LazyCell, collections::HashSet};
+use std::cell::LazyCell;
 
-use ruma::events::TimelineEventType;
 use serde::Deserialize;
-use wade_graph::Pdu;
-use wade_limits::reading::{SEARCH_WORDS, WORD_FILTER_BYTES};
+use wade_graph::Glance;
+use wade_limits::reading::SEARCH_WORDS;
+
+use crate::bloom::{self, Key};
 
 /// A word is filed under its first so many characters. A word of a query that is as long as the
 /// first of these also finds the words that it begins.
 const PREFIX_LENGTHS: [usize; 2] = [4, 7];
-
-/// With these, one block in a hundred is read for a word that it lacks.
-const BITS_PER_KEY: usize = 10;
-const PROBES: u64 = 5;
 
 /// The parts of events that can be searched (Client-Server API, "Server Side Search").
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,7 +23,7 @@ pub enum Field {
 impl Field {
     pub const ALL: [Self; 3] = [Self::Body, Self::Name, Self::Topic];
 
-    pub(crate) fn text_of(event: &Pdu) -> Option<(Self, String)> {
+    pub(crate) fn text_of(event: &Glance) -> Option<(Self, String)> {
         #[derive(Deserialize)]
         struct Body {
             body: String,
@@ -39,10 +36,11 @@ impl Field {
         struct Topic {
             topic: String,
         }
-        Some(match event.kind() {
-            TimelineEventType::RoomMessage => (Self::Body, event.content_as::<Body>()?.body),
-            TimelineEventType::RoomName => (Self::Name, event.content_as::<Name>()?.name),
-            TimelineEventType::RoomTopic => (Self::Topic, event.content_as::<Topic>()?.topic),
+        let content = &*event.content;
+        Some(match &*event.type_name {
+            "m.room.message" => (Self::Body, serde_json::from_str::<Body>(content).ok()?.body),
+            "m.room.name" => (Self::Name, serde_json::from_str::<Name>(content).ok()?.name),
+            "m.room.topic" => (Self::Topic, serde_json::from_str::<Topic>(content).ok()?.topic),
             _ => return None,
         })
     }
@@ -133,7 +131,9 @@ impl Query {
         };
         let text = text.to_lowercase();
         let unbroken = LazyCell::new(|| text.replace(is_separator, ""));
-        if !self.runs.iter().all(|run| unbroken.contains(run))
+        // The first test is implied by the last, and is much the quickest.
+        if !self.words.iter().all(|wanted| text.contains(wanted))
+            || !self.runs.iter().all(|run| unbroken.contains(run))
             || !self.words.iter().all(|wanted| split(&text).any(|word| finds(wanted, word)))
         {
             return None;
@@ -143,49 +143,25 @@ impl Query {
         let matching = matching.count();
         (matching > 0).then(|| matching as f64 / split(&text).count() as f64)
     }
-}
 
-/// Its layout and its hash are part of the schema.
-pub(crate) struct WordFilter(pub(crate) Vec<u8>);
-
-impl WordFilter {
-    pub(crate) fn of(texts: impl Iterator<Item = String>) -> Self {
-        let mut all = HashSet::new();
-        texts.for_each(|text| all.extend(split(&text.to_lowercase()).flat_map(keys)));
-        let mut bytes = vec![0; (all.len() * BITS_PER_KEY).div_ceil(8).min(WORD_FILTER_BYTES)];
-        let length = bytes.len();
-        for (byte, bit) in all.into_iter().flat_map(|key| probes(key, length)) {
-            bytes[byte] |= bit;
-        }
-        Self(bytes)
-    }
-
-    /// False only if no text of the block matches.
-    pub(crate) fn may_match(&self, query: &Query) -> bool {
-        let has = |key| probes(key, self.0.len()).all(|(byte, bit)| self.0[byte] & bit != 0);
-        !self.0.is_empty() && query.words.iter().flat_map(|word| keys(word)).all(has)
+    /// False only if no text matches of which the [`filter_of`] words was made.
+    pub(crate) fn may_match(&self, filter: &[u8]) -> bool {
+        let mut keys = self.words.iter().flat_map(|word| keys(word));
+        !filter.is_empty() && keys.all(|key| key.may_be_in(filter))
     }
 }
 
-/// Hashes of the word's prefixes. A word that is shorter than all of them is its own key.
-fn keys(word: &str) -> impl Iterator<Item = u64> {
+pub(crate) fn filter_of(texts: impl Iterator<Item = String>) -> Vec<u8> {
+    let mut all = Vec::new();
+    texts.for_each(|text| all.extend(split(&text.to_lowercase()).flat_map(keys)));
+    bloom::filter_of(all, 0)
+}
+
+/// The word's prefixes, which are part of the schema. A word that is shorter than all of them is its own key.
+fn keys(word: &str) -> impl Iterator<Item = Key> {
     let length = word.chars().count().max(PREFIX_LENGTHS[0]);
-    PREFIX_LENGTHS.into_iter().filter(move |&prefix| prefix <= length).map(|prefix| {
-        // FNV-1a, by character.
-        let mix = |hash: u64, c| (hash ^ u64::from(c)).wrapping_mul(0x100_0000_01b3);
-        word.chars().take(prefix).fold(0xcbf2_9ce4_8422_2325, mix)
-    })
-}
-
-/// The bytes and bits that stand for `key` in a filter of `length` bytes.
-fn probes(key: u64, length: usize) -> impl Iterator<Item = (usize, u8)> {
-    (0..PROBES).map(move |probe| {
-        // SplitMix64's first steps, since FNV leaves similar words with similar hashes.
-        let mixed = key.wrapping_add(probe.wrapping_mul(0x9e37_79b9_7f4a_7c15));
-        let mixed = (mixed ^ mixed >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        let bit = (mixed >> 32) as usize % (8 * length);
-        (bit / 8, 1 << (bit % 8))
-    })
+    let prefixes = PREFIX_LENGTHS.into_iter().filter(move |&prefix| prefix <= length);
+    prefixes.map(|prefix| Key::of(word.chars().take(prefix)))
 }
 
 #[cfg(test)]
@@ -195,10 +171,10 @@ mod tests {
     #[test]
     fn a_filter_passes_whatever_its_text_matches() {
         let text = "Soldering at 350°C: ÜBERMORGEN, 明天见!";
-        let filter = WordFilter::of([text.to_owned()].into_iter());
+        let filter = filter_of([text.to_owned()].into_iter());
         for term in ["sold", "solderi", "SOLDERING at", "350", "c", "übermorgen", "明天"] {
             let query = Query::new(term);
-            assert!(query.rank(text).is_some() && filter.may_match(&query), "{term}");
+            assert!(query.rank(text).is_some() && query.may_match(&filter), "{term}");
         }
         for term in ["", "?", "sol", "dering", "soldering iron", "今天"] {
             assert_eq!(Query::new(term).rank(text), None, "{term}");
@@ -227,9 +203,8 @@ mod tests {
             ("นมสด", " ", "อร่อย"),
         ] {
             let (with, without) = ([first, between, second].concat(), [first, second].concat());
-            let (query, filter) =
-                (Query::new(&without), WordFilter::of([with.clone()].into_iter()));
-            assert!(query.rank(&with).is_some() && filter.may_match(&query), "{with}");
+            let (query, filter) = (Query::new(&without), filter_of([with.clone()].into_iter()));
+            assert!(query.rank(&with).is_some() && query.may_match(&filter), "{with}");
         }
     }
 
@@ -245,8 +220,8 @@ mod tests {
 
     #[test]
     fn a_filter_passes_few_of_the_words_that_it_lacks() {
-        let filter = WordFilter::of((1000..2000).map(|number| number.to_string()));
-        let passed = (2000..10_000).filter(|n| filter.may_match(&Query::new(&n.to_string())));
+        let filter = filter_of((1000..2000).map(|number| number.to_string()));
+        let passed = (2000..10_000).filter(|n| Query::new(&n.to_string()).may_match(&filter));
         assert!(passed.count() < 160);
     }
 }

@@ -28,6 +28,7 @@ mod owners;
 mod queries;
 mod ring;
 mod search;
+mod silent_signers;
 mod testimony;
 #[cfg(test)]
 mod tests;
@@ -52,6 +53,7 @@ use self::{
     queries::Queries,
     ring::Ring,
     search::Fruitless,
+    silent_signers::SilentSigners,
 };
 use crate::Witnesses;
 
@@ -89,6 +91,7 @@ struct Shared {
     owners: Owners,
     queries: Queries,
     fruitless: Fruitless,
+    silent_signers: SilentSigners,
     as_notary: Notary,
     /// Anybody can claim one, so the operator is told only of the first.
     unknown_own_key: Once,
@@ -115,6 +118,7 @@ impl KeyRing {
             ring,
             owners: Owners::new(),
             fruitless: Fruitless::new(),
+            silent_signers: SilentSigners::new(),
             as_notary: Notary::new(),
             unknown_own_key: Once::new(),
         })))

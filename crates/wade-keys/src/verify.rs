@@ -273,8 +273,8 @@ impl Verifier {
             if needs.is_empty() {
                 break;
             }
-            self.find_keys(way, needs).await;
-            self.find_fitting_keys(way, &outcomes).await;
+            Box::pin(self.find_keys(way, needs)).await;
+            Box::pin(self.find_fitting_keys(way, &outcomes)).await;
             let (verifier, way) = (self.clone(), way.clone());
             let check = move |outcome| match outcome {
                 Err(Refused::KeyUnavailable { event, .. }) => {
@@ -303,12 +303,22 @@ impl Verifier {
     /// owner's keys are there the next time.
     pub async fn find_keys(&self, way: &WayIn, mut needs: Vec<KeyNeed>) {
         needs.retain(|need| !self.has_key(way, need));
-        if !needs.is_empty() && Instant::now() < way.deadline && !way.is_banned() {
+        if needs.is_empty() || way.deadline <= Instant::now() || way.is_banned() {
+            return;
+        }
+        let search = |needs: Vec<KeyNeed>| {
             let (keys, copy, key_use) = (self.keys.clone(), way.clone(), self.key_use(way));
-            let search = spawn(async move {
-                let witnesses = copy.witnesses().await;
-                keys.search(needs, &witnesses, key_use, copy.asker()).await;
-            });
+            (!needs.is_empty()).then(|| {
+                spawn(async move {
+                    let witnesses = copy.witnesses().await;
+                    keys.search(needs, &witnesses, key_use, copy.asker()).await;
+                })
+            })
+        };
+        let is_hopeless =
+            |need: &mut KeyNeed| way.waits_once_for_a_server() && self.keys.has_just_failed(need);
+        search(needs.extract_if(.., is_hopeless).collect());
+        if let Some(search) = search(needs) {
             time::timeout_at(way.deadline, search).await.ok();
         }
     }

@@ -163,6 +163,11 @@ impl WayIn {
         Self { heeds_acl: false, ..self }
     }
 
+    /// Whether its events do not wait for a key that has just been sought in vain. They are fetched again.
+    pub(crate) fn waits_once_for_a_server(&self) -> bool {
+        self.route == Route::MissingEvents && !self.is_before_our_join
+    }
+
     pub(crate) fn is_during_resync(&self) -> bool {
         self.room.as_ref().is_some_and(|room| room.watch().borrow().resync.is_some())
     }

@@ -105,6 +105,14 @@ impl<K: Clone + Ord> Leases<K> {
         revoked.run_until_cancelled(work).await.ok_or_else(|| self.exceeded())
     }
 
+    pub fn held_by(&self, holder: &K) -> usize {
+        self.0.lock().holdings.get(holder).map_or(0, |holding| holding.amount)
+    }
+
+    pub fn used(&self) -> usize {
+        self.0.lock().meter.used()
+    }
+
     /// What to tell a holder whose lease was revoked.
     pub fn exceeded(&self) -> Exceeded {
         Exceeded { limit: self.0.lock().budget.name, retry_after: RETRY_SOON }

@@ -37,3 +37,6 @@ pub const NAMES_BYTES: u64 = 48 * MIB as u64;
 
 /// Member events that one search reads before it passes over rooms whose names are not in memory.
 pub const MEMBERS_READ: usize = 250_000;
+
+/// Memory for the summaries of the rooms in the public directory and in spaces. One takes about 700 bytes.
+pub const SUMMARIES_BYTES: u64 = 16 * MIB as u64;

@@ -113,8 +113,8 @@ pub const LEAN_ANSWERS_TO_ONE_REQUEST: Budget =
 pub const LEAN_ANSWERS: Budget = Budget::shared("lean_key_answer_bytes", 16 * MIB);
 /// Requests with more in answers than this read them one after another.
 pub const SMALL_ANSWERS_BYTES: usize = 256 * KIB;
-/// Users whose one-time keys one claim takes at once, so that they share a commit.
-pub const CLAIMS_AT_ONCE: usize = 8;
+/// Users whose one-time keys one claim takes at once, in one commit. Their uploads wait meanwhile.
+pub const CLAIMS_AT_ONCE: usize = 256;
 /// Signed keys in one upload. Clients send one or two, and each may take a request and a commit.
 pub const SIGNATURES_PER_REQUEST: usize = 50;
 /// The time between one request's questions to one server and the next. A fixed number at once would

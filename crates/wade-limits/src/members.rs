@@ -6,8 +6,12 @@ use std::time::Duration;
 
 use crate::{Budget, KIB, MIB, Quota, Rate};
 
-/// Open connections. A server keeps a few, and one more for each room that it gossips with us in.
-/// When more servers than this have called, the connections that were idle longest are closed.
+/// Connections whose request is being handled. They are counted apart, so that none is closed for an idle one.
+pub const BUSY_CONNECTIONS: Budget =
+    Budget { name: "member_busy_connections", each: 256, total: 3072 };
+
+/// The other open connections. A server keeps a few, and one more for each room that it gossips with us in.
+/// Beyond this many, the server with the most loses the one that was idle longest.
 pub const CONNECTIONS: Budget = Budget { name: "member_connections", each: 256, total: 3072 };
 
 /// Bytes of requests that are being handled. The share holds one transaction of the largest size,

@@ -32,11 +32,28 @@ pub const SEARCH_WORDS: usize = 16;
 /// Filters that one search request tests, which cover a million events. The next page goes on.
 pub const SEARCH_FILTERS: usize = 8192;
 
-/// Bytes of events that one search request reads, in about a second.
+/// Bytes that one search request reads, in about a second.
 pub const SEARCH_BYTES: usize = 64 * MIB;
+
+/// What a glance at an event counts for beside its content, and what it counts for to read all of it.
+pub const SKIMMED_EVENT_BYTES: usize = 64;
+pub const UNPACKED_EVENT_BYTES: usize = 1024;
 
 /// Matches at which a search stops counting.
 pub const SEARCH_MATCHES: usize = 1000;
+
+/// It stops at fewer matches once it has read so many blocks for them.
+pub const SEARCH_BLOCKS: usize = 64;
+pub const SCATTERED_MATCHES: usize = 100;
+
+/// Memory for the filters of the blocks that are not whole yet, in the rooms that have been searched.
+pub const SEARCH_TAILS_BYTES: u64 = 8 * MIB as u64;
+
+/// Blocks that a filtered page of history passes by their filters, which cover a million events.
+pub const SIFTED_FILTERS: usize = 8192;
+
+/// Bytes that it reads of the other blocks, which some 20,000 messages have. The next page goes on.
+pub const SIFTED_BYTES: usize = 4 * MIB;
 
 /// Searches that run at once. They have threads of their own, so they delay only each other.
 pub const SEARCHES_AT_ONCE: usize = 2;

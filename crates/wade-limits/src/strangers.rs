@@ -121,6 +121,15 @@ pub const JOINS: Rate = Rate {
 /// Joins and knocks that succeed in one room, so that a flood there leaves the others their share.
 pub const JOINS_TO_ROOM: Rate = Rate::each("joins_to_room", 200, Duration::from_mins(1));
 
+/// An address's first join to a room is an *arrival*, which counts against neither of those while
+/// there is room here. So a server can enter all the rooms of a space, and all the servers of a room
+/// can follow its upgrade. An address gains one join for each room, in an hour.
+pub const ARRIVALS: Rate = Rate {
+    quota: Quota { name: "arrivals", each: 256, light: 5, total: 2400 },
+    period: Duration::from_hours(1),
+};
+pub const ARRIVALS_IN_ROOM: Rate = Rate::each("arrivals_in_room", 1, ARRIVALS.period);
+
 /// Invites for our users. Somebody may invite some dozens of them at once.
 pub const INVITES: Rate = Rate {
     quota: Quota { name: "invites", each: 100, light: 5, total: 1000 },

@@ -26,6 +26,10 @@ pub const CHANGES: Rate = Rate::each("user_changes", 100, Duration::from_secs(10
 /// Invites. There is room for a whole team at once.
 pub const INVITES: Rate = Rate::each("user_invites", 100, Duration::from_mins(10));
 
+/// Upgrades that we follow for a user. A room's admin could lead them from room to room without end.
+pub const FOLLOWED_UPGRADES: Rate =
+    Rate::each("followed_upgrades", 256, Duration::from_hours(7 * 24));
+
 /// Profiles and aliases that we are looking up on other servers. A client that opens a list of
 /// mentions asks for a screenful at once.
 pub const REMOTE_LOOKUPS: Budget =

@@ -31,7 +31,7 @@ use tokio::{
 };
 use tokio_rustls::TlsConnector;
 use url::{Position, Url};
-use wade_tasks::{Side, shake_hands, spawn_worker};
+use wade_tasks::{Side, is_giving_way, may_give_way, shake_hands, spawn_worker};
 
 use crate::{
     Error, HANDSHAKE_BYTES, Network, Settings, SetupError, Stream, Uplink,
@@ -232,7 +232,7 @@ impl Connection {
             .await
             .map_err(Error::unreachable)?;
         let (give_back, socket) = oneshot::channel();
-        spawn_worker("outgoing connection", async move {
+        let drive = async move {
             // Whoever is waiting for an answer hears of a failure through `sender`.
             if let Ok(parts) = driver.without_shutdown().await
                 && parts.read_buf.is_empty()
@@ -241,7 +241,8 @@ impl Connection {
             {
                 unwanted.stream.shutdown().await.ok();
             }
-        });
+        };
+        spawn_worker("outgoing connection", may_give_way(is_giving_way(), drive));
         Ok(Self { sender, authority, is_reusable: true, socket })
     }
 

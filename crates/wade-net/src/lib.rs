@@ -17,6 +17,7 @@ mod dns;
 mod error;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
+mod last_errors;
 mod network;
 mod own_answer;
 mod pool;
@@ -43,12 +44,13 @@ pub use ipnet::IpNet;
 use ipnet::{Ipv4Net, Ipv6Net};
 use ruma::OwnedServerName;
 pub use url::Url;
-use wade_graph::ServerAcl;
+use wade_blocklist::Blocklist;
 
 use self::address::AddressPolicy;
 pub use self::{
     body::BodyStart,
     error::{Error, Refusal, SetupError},
+    last_errors::{LastError, LastErrors},
     network::{Network, Stream},
     own_answer::check_receipt,
     tolerant::{Tolerant, WellFormed},
@@ -72,7 +74,7 @@ pub struct Settings {
     /// DNS servers to ask in place of the system's.
     pub name_servers: Vec<SocketAddr>,
     /// The servers with which the operator federates. No other is contacted, or even looked up.
-    pub servers: Arc<ServerAcl>,
+    pub servers: Blocklist,
     /// Takes the place of the internet: of discovery, TCP and TLS, and so of all the above.
     pub network: Option<Arc<dyn Network>>,
 }

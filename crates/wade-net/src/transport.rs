@@ -29,12 +29,13 @@ use ruma::{
 use serde::de::DeserializeOwned;
 use tokio::time;
 use tokio_util::sync::CancellationToken;
-use wade_graph::{Identity, ServerAcl, escaping::Rewriter};
+use wade_blocklist::Blocklist;
+use wade_graph::{Identity, escaping::Rewriter};
 use wade_limits::{Leases, has_too_many_items, members, sizes};
 
 pub use self::download::Download;
 use crate::{
-    Error, Network, Refusal, Settings, SetupError, Uplink, body,
+    Error, LastErrors, Network, Refusal, Settings, SetupError, Uplink, body,
     connect::{Connection, Connector, Parked},
     discovery::{DefaultPorts, Discovery},
     dns::Search,
@@ -124,7 +125,7 @@ enum Afterwards {
 }
 
 struct Shared {
-    servers: Arc<ServerAcl>,
+    servers: Blocklist,
     identity: Arc<Identity>,
     connector: Arc<Connector>,
     discovery: Discovery,
@@ -134,6 +135,7 @@ struct Shared {
     prober: Once,
     arriving: Leases<OwnedServerName>,
     last_answers: LastAnswers,
+    last_errors: LastErrors,
     on_answer: OnceLock<Listener>,
 }
 
@@ -192,6 +194,8 @@ pub struct Listening {
     timeout: Duration,
     silence: Duration,
     escaping: Rewriter,
+    /// The operator may deny the server meanwhile.
+    server: (OwnedServerName, Blocklist),
 }
 
 impl Listening {
@@ -200,6 +204,10 @@ impl Listening {
         let timeout = mem::replace(&mut self.timeout, self.silence);
         let chunk = body::next_chunk(self.exchange.response.body_mut());
         let chunk = time::timeout(timeout, chunk).await.unwrap_or(Err(Error::TimedOut))?;
+        let (server, blocklist) = &self.server;
+        if !blocklist.allows(server) {
+            return Err(Error::unreachable(DENIED));
+        }
         Ok(chunk.map(|chunk| self.escaping.rewrite(chunk)))
     }
 }
@@ -238,6 +246,7 @@ impl Transport {
                 pool,
                 arriving,
                 last_answers: LastAnswers::new(),
+                last_errors: LastErrors::new(),
                 on_answer: OnceLock::new(),
             }),
             Afterwards::Keep(Urgency::Usual),
@@ -251,7 +260,7 @@ impl Transport {
     }
 
     /// The servers with which the operator federates.
-    pub fn servers(&self) -> &Arc<ServerAcl> {
+    pub fn servers(&self) -> &Blocklist {
         &self.0.servers
     }
 
@@ -269,8 +278,17 @@ impl Transport {
         self.0.last_answers.is_within(server, time)
     }
 
-    fn has_answered(&self, server: &ServerName) {
-        self.0.on_answer.get().inspect(|listener| listener(server));
+    pub fn last_errors(&self) -> &LastErrors {
+        &self.0.last_errors
+    }
+
+    /// Passes on the outcome of a question, having told whoever keeps track of those.
+    fn noted<T>(&self, server: &ServerName, outcome: Result<T, Error>) -> Result<T, Error> {
+        match &outcome {
+            Ok(_) => self.0.on_answer.get().into_iter().for_each(|listener| listener(server)),
+            Err(error) => self.0.last_errors.note(server, error),
+        }
+        outcome
     }
 
     /// Where a request to `server` would go.
@@ -334,7 +352,7 @@ impl Transport {
     ) -> Result<Response<Bytes>, Error> {
         let answer =
             self.ask(server, self.encode(server, request)?, limits, own_answer::check_start);
-        answer.await.inspect(|_| self.has_answered(server))
+        self.noted(server, answer.await)
     }
 
     /// For an answer that is not JSON, and whose form the caller checks.
@@ -345,7 +363,7 @@ impl Transport {
         limits: Limits,
     ) -> Result<Response<Bytes>, Error> {
         let answer = self.ask(server, self.encode(server, request)?, limits, |_| Ok(()));
-        answer.await.inspect(|_| self.has_answered(server))
+        self.noted(server, answer.await)
     }
 
     /// A signed `PUT` of a body that is canonical JSON already, which spares parsing it for each
@@ -360,7 +378,8 @@ impl Transport {
         let request = Request::put(target).header(CONTENT_TYPE, "application/json");
         let mut request = request.body(body).map_err(Error::local)?;
         x_matrix::sign_canonical(&mut request, &self.0.identity, server)?;
-        self.ask(server, request, limits, own_answer::check_receipt).await
+        let receipt = self.ask(server, request, limits, own_answer::check_receipt).await;
+        receipt.inspect_err(|error| self.0.last_errors.note_of_transaction(server, error))
     }
 
     /// Boxed, so that it is not compiled again, and its state not held, by each of its many callers.
@@ -408,9 +427,8 @@ impl Transport {
         limits: SpoolLimits,
     ) -> Result<Begun, Error> {
         let exchange = self.exchange(server, self.encode(server, request)?, Length::Spooled);
-        let exchange =
-            time::timeout(limits.first_byte, exchange).await.or(Err(Error::TimedOut))??;
-        self.has_answered(server);
+        let exchange = time::timeout(limits.first_byte, exchange).await;
+        let exchange = self.noted(server, exchange.unwrap_or(Err(Error::TimedOut)))?;
         Ok(Begun { transport: self.clone(), exchange, limits, on_bytes: Box::new(drop) })
     }
 
@@ -432,6 +450,7 @@ impl Transport {
             timeout: beginning,
             silence,
             escaping: Rewriter::escaping(),
+            server: (server.to_owned(), self.0.servers.clone()),
         })
     }
 

@@ -14,13 +14,14 @@ use tokio::{
     time::{self, Instant},
 };
 
-use self::gauge::{Gauge, Round, SLOWEST};
+use self::gauge::{Gauge, Queue, Round, SLOWEST};
 
-/// For whole states: two thirds of a small server's link, and more than a small server can check and store.
-const BYTES_PER_SECOND: u32 = 8_000_000;
+/// Whole states go as fast as the link carries, up to more than a small server can check and store.
+const BYTES_PER_SECOND: u32 = 16_000_000;
 
-/// Whole states leave a little of a slower link free. Pushes that wait take that, and so gain on them.
+/// While pushes wait, whole states leave a little of the link free. The pushes take that, and so gain on them.
 const MOST_FOR_STATES: f64 = 0.9;
+const PUSHES_WAIT_FOR: Duration = Duration::from_millis(200);
 /// The parts of the link that each keeps, however much else there is to send.
 const LEAST_FOR_STATES: f64 = 0.2;
 const LEAST_FOR_PUSHES: f64 = 0.25;
@@ -71,6 +72,10 @@ struct Books {
     /// When the slowest link would have carried what was booked.
     busy_until: Instant,
     last_round: Instant,
+    /// When the queue that we have made should be gone.
+    drained: Instant,
+    /// When a push last had to wait.
+    push_held: Option<Instant>,
 }
 
 struct Account {
@@ -93,6 +98,8 @@ impl Uplink {
             held_until: now,
             busy_until: now,
             last_round: now,
+            drained: now,
+            push_held: None,
         };
         Self(
             Shared { books: books.into(), was_booked: Notify::new(), callers: AsyncMutex::new(()) }
@@ -129,6 +136,7 @@ impl Uplink {
         let wait = books.share_of_pushes - (now + BURST);
         if !wait.is_zero() {
             books.held_until = books.held_until.max(now + wait);
+            books.push_held = Some(now);
         }
         wait
     }
@@ -179,15 +187,23 @@ impl Uplink {
 
     pub(crate) fn end_round(&self, round: Round) {
         let (now, mut books) = (Instant::now(), self.0.books.lock());
-        let round_trip = books.gauge.hear(round);
+        let queue = books.gauge.hear(round);
         let rate = books.gauge.bytes_per_second();
         tracing::debug!(?round, rate, "the uplink was probed");
-        // What was sent behind the probes is still queued, and goes before anything that is paced.
-        if let Some(round_trip) = round_trip {
-            let queue = time_for((books.sent - round.sent) as usize, rate).min(LONGEST_DRAIN);
-            let free = now + queue.saturating_sub(round_trip);
-            books.pushes.free = books.pushes.free.max(free);
-            books.states.free = books.states.free.max(free);
+        match queue {
+            // What was sent behind the probes is still queued, and goes before anything that is paced.
+            Queue::Ours { round_trip } => {
+                let queue = time_for((books.sent - round.sent) as usize, rate).min(LONGEST_DRAIN);
+                books.drained = now + queue.saturating_sub(round_trip);
+                books.pushes.free = books.pushes.free.max(books.drained);
+                books.states.free = books.states.free.max(books.drained);
+            }
+            Queue::Drained => {
+                let early = mem::replace(&mut books.drained, now) - now;
+                books.pushes.free -= early;
+                books.states.free -= early;
+            }
+            Queue::Unknown => {}
         }
     }
 
@@ -205,7 +221,9 @@ impl Uplink {
 
 impl Books {
     fn rate_for_states(&self) -> f64 {
-        (MOST_FOR_STATES * self.gauge.bytes_per_second()).min(BYTES_PER_SECOND.into())
+        let do_pushes_wait = self.push_held.is_some_and(|at| at.elapsed() < PUSHES_WAIT_FOR);
+        let part = if do_pushes_wait { MOST_FOR_STATES } else { 1.0 };
+        (part * self.gauge.bytes_per_second()).min(BYTES_PER_SECOND.into())
     }
 
     fn is_busy(&self, now: Instant) -> bool {
@@ -276,8 +294,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn whole_states_get_what_other_traffic_leaves_and_never_nothing() {
-        assert_eq!(bulk_beside(0).await, 80);
-        assert_eq!(bulk_beside(5).await, 30);
+        assert_eq!(bulk_beside(0).await, 160);
+        assert_eq!(bulk_beside(5).await, 110);
         assert!((1..5).contains(&bulk_beside(50).await));
     }
 }

@@ -3,10 +3,7 @@
 //! ruma's version insists that the whole body is canonical JSON of modest depth. A transaction
 //! with one event that is not would then be refused whole, and retried for ever.
 
-use std::{
-    collections::HashMap,
-    io::{self, BufReader, Read},
-};
+use std::io::{self, BufReader, Read};
 
 use bytes::Bytes;
 use http::{HeaderValue, Request, header::AUTHORIZATION};
@@ -40,17 +37,20 @@ impl XMatrix {
         let (_, list) =
             header.split_once(' ').filter(|(s, _)| s.eq_ignore_ascii_case("X-Matrix"))?;
         // No value that we read can hold a comma, a quote or a backslash.
-        let parameters: HashMap<_, _> = list
-            .split(',')
-            .filter_map(|parameter| parameter.trim().split_once('='))
-            .map(|(name, value)| (name.to_ascii_lowercase(), value.replace(['"', '\\'], "")))
-            .collect();
-        let destination = parameters.get("destination").map(ServerName::parse);
+        let parameters = Vec::from_iter(list.split(',').filter_map(|it| it.trim().split_once('=')));
+        let get = |wanted: &str| {
+            let (_, value) =
+                parameters.iter().rfind(|(name, _)| name.eq_ignore_ascii_case(wanted))?;
+            let mut value = value.as_bytes().to_vec();
+            value.retain(|byte| !matches!(byte, b'"' | b'\\'));
+            String::from_utf8(value).ok()
+        };
+        let destination = get("destination").map(ServerName::parse);
         Some(Self {
-            origin: ServerName::parse(parameters.get("origin")?).ok()?,
+            origin: ServerName::parse(get("origin")?).ok()?,
             destination: destination.transpose().ok()?,
-            key_id: parameters.get("key")?.clone(),
-            signature: Base64::<Standard>::parse(parameters.get("sig")?).ok()?.into_inner(),
+            key_id: get("key")?,
+            signature: Base64::<Standard>::parse(get("sig")?).ok()?.into_inner(),
         })
     }
 

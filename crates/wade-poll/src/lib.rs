@@ -3,12 +3,15 @@
 //! Both kinds of sync and the pushers wait here, on the store's index of changes. The cost is that
 //! of what changed, and not that of the user's rooms. This crate never
 //! knows what an answer looks like.
+//!
+//! Thousands of polls wait at once, and a future is as large as its largest step. So the steps before
+//! and after the wait are boxed (journal/what-a-waiting-client-holds.md).
 
 mod invite_rate;
 mod subscriptions;
 mod user_rooms;
 
-use std::{collections::BTreeMap, num::NonZero, sync::Arc, thread, time::Duration};
+use std::{collections::BTreeMap, future, num::NonZero, sync::Arc, thread, time::Duration};
 
 use futures_util::future::{join_all, try_join_all};
 use quick_cache::{Weighter, sync::Cache};
@@ -25,7 +28,7 @@ use wade_store::{
     change_index::{Cursor, Kind, Kinds, Subject},
 };
 
-pub use self::user_rooms::{Source, UserRoom, UserRooms};
+pub use self::user_rooms::{RoomsById, Source, UserRoom, UserRooms};
 use self::{
     invite_rate::InviteRate,
     subscriptions::{Subscription, Subscriptions},
@@ -106,12 +109,12 @@ impl Poller {
     /// For a first sync only. Just after a start, a room may still be asking its peers whether our
     /// disk is an old one, and a client without a token may have been shown what we now lack.
     pub async fn wait_for_catch_up(&self, user: &UserId) -> Result<()> {
-        self.wait_for_rooms(user, MAX_WAIT_FOR_CATCH_UP).await
+        Box::pin(self.wait_for_rooms(user, MAX_WAIT_FOR_CATCH_UP)).await
     }
 
     /// The same for a client whose token shows that the disk is an old one.
     pub async fn wait_for_old_disk(&self, user: &UserId) -> Result<()> {
-        self.wait_for_rooms(user, MAX_WAIT_ON_AN_OLD_DISK).await
+        Box::pin(self.wait_for_rooms(user, MAX_WAIT_ON_AN_OLD_DISK)).await
     }
 
     async fn wait_for_rooms(&self, user: &UserId, at_most: Duration) -> Result<()> {
@@ -128,6 +131,10 @@ impl Poller {
         {
             return Ok((known, now));
         }
+        Box::pin(self.read_rooms_of(user)).await
+    }
+
+    async fn read_rooms_of(&self, user: &UserId) -> Result<(Arc<UserRooms>, Cursor)> {
         loop {
             let (poller, owner) = (self.clone(), user.to_owned());
             let read = move |store: &Store| {
@@ -162,14 +169,29 @@ impl Poll<'_> {
         since: Option<Cursor>,
         read: impl FnOnce(&Store, &Snapshot) -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        self.next_or(since, |_| future::pending(), read).await
+    }
+
+    /// Like [`Self::next`], but it also ends its wait for what `other_news` awaits in the user's rooms.
+    pub async fn next_or<T: Send + 'static, F: Future<Output = ()>>(
+        &self,
+        since: Option<Cursor>,
+        other_news: impl FnOnce(&UserRooms) -> F,
+        read: impl FnOnce(&Store, &Snapshot) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
         // A position that we have not reached is refused at once.
         let position = self.poller.store.position();
         if let Some(start) = since.filter(|it| it.position <= position && !self.has_expired()) {
             let (known, _) = self.poller.rooms_of(self.user).await?;
             let subscriptions = [&known.subscription, &self.device];
             let news = self.poller.subscriptions.turn(&subscriptions, start);
-            if let Ok(turn) = timeout_at(self.deadline, news).await {
-                return self.read(turn, since, read).await;
+            let turn = tokio::select! {
+                biased;
+                turn = timeout_at(self.deadline, news) => turn.ok(),
+                () = other_news(&known) => None,
+            };
+            if let Some(turn) = turn {
+                return Box::pin(self.read(turn, since, read)).await;
             }
         }
         self.now(since, read).await
@@ -185,7 +207,8 @@ impl Poll<'_> {
             return Err(MatrixError::invalid_param("That token is not from this server"));
         }
         let _subscribed = self.poller.rooms_of(self.user).await?;
-        self.read(self.poller.subscriptions.turn_of(self.user).await, since, read).await
+        let turn = self.poller.subscriptions.turn_of(self.user).await;
+        Box::pin(self.read(turn, since, read)).await
     }
 
     async fn read<T: Send + 'static>(
@@ -198,7 +221,8 @@ impl Poll<'_> {
         let changed = since.map_or_else(|| Changed::all(&rooms), |at| self.changed(&rooms, at));
         let with_events = changed.rooms.iter().filter(|(_, kinds)| kinds.has(Kind::Events));
         let graphs = with_events.filter_map(|(id, _)| rooms.by_id.get(id)?.graph.as_ref());
-        let published = try_join_all(graphs.map(|room| room.published(cursor.position)));
+        let behind = graphs.filter(|room| !room.has_published(cursor.position));
+        let published = try_join_all(behind.map(|room| room.published(cursor.position)));
         timeout(MAX_WAIT_FOR_STATUS, published).await.ok().transpose()?;
         let snapshot = Snapshot { now: store.moment(cursor.position), cursor, rooms, changed };
         let read = move |store: &Store| {

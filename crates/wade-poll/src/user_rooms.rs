@@ -1,8 +1,6 @@
 //! The rooms that a user has to do with. They are read once, and kept until a membership changes.
 
-use std::collections::BTreeMap;
-
-use ruma::{OwnedRoomId, UserId};
+use ruma::{OwnedRoomId, RoomId, UserId};
 use wade_graph::Membership;
 use wade_rooms::{MembershipRecord, Outside, Result, Room, Rooms};
 use wade_store::{
@@ -16,13 +14,43 @@ use crate::{
 };
 
 pub struct UserRooms {
-    pub by_id: BTreeMap<OwnedRoomId, UserRoom>,
+    pub by_id: RoomsById,
     /// Follows the user, and each room that can still have news for them.
     pub(crate) subscription: Subscription,
     /// The head of the index of changes just before the records were read.
     read_at: Cursor,
     /// The latest position of any record.
     newest: StreamPosition,
+}
+
+/// In the order of their IDs. A tree's first node would have space for eleven, which few users need.
+pub struct RoomsById(Box<[UserRoom]>);
+
+impl RoomsById {
+    fn new(mut rooms: Vec<UserRoom>) -> Self {
+        rooms.sort_unstable_by(|a, b| a.record.room_id.cmp(&b.record.room_id));
+        Self(rooms.into())
+    }
+
+    pub fn get(&self, id: &RoomId) -> Option<&UserRoom> {
+        self.0.binary_search_by(|room| (*room.record.room_id).cmp(id)).ok().map(|at| &self.0[at])
+    }
+
+    pub fn contains_key(&self, id: &RoomId) -> bool {
+        self.get(id).is_some()
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&OwnedRoomId, &UserRoom)> + Clone {
+        self.keys().zip(self.values())
+    }
+
+    pub fn keys(&self) -> impl ExactSizeIterator<Item = &OwnedRoomId> + Clone {
+        self.values().map(|room| &room.record.room_id)
+    }
+
+    pub fn values(&self) -> impl ExactSizeIterator<Item = &UserRoom> + Clone {
+        self.0.iter()
+    }
 }
 
 pub struct UserRoom {
@@ -50,7 +78,7 @@ impl UserRooms {
         user: &UserId,
     ) -> Result<Option<Self>> {
         let read_at = store.changes().head();
-        let mut by_id = BTreeMap::new();
+        let mut all = Vec::new();
         for mut record in store.memberships(user)? {
             let graph = rooms.get(&record.room_id);
             let is_excess_invite = invite_rate.holds_back(store, user, &record)?;
@@ -59,11 +87,9 @@ impl UserRooms {
                 (None, Some(room)) => Source::Graph(room),
                 (None, None) => return Ok(None),
             };
-            by_id.insert(
-                record.room_id.clone(),
-                UserRoom { record, source, graph, is_excess_invite },
-            );
+            all.push(UserRoom { record, source, graph, is_excess_invite });
         }
+        let by_id = RoomsById::new(all);
         let newest = by_id.values().map(|room| room.record.position).max().unwrap_or_default();
         let followed = by_id.iter().filter(|(_, room)| room.is_joined() || room.left_early());
         let subjects = followed.map(|(id, _)| Subject::Room(id.clone())).chain([user.into()]);
@@ -96,7 +122,7 @@ impl UserRooms {
             }
             Source::Graph(_) => 0,
         });
-        ROOM * (self.by_id.len() + 2) + outside.sum::<usize>()
+        ROOM * (self.by_id.0.len() + 2) + outside.sum::<usize>()
     }
 }
 

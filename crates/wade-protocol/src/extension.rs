@@ -29,6 +29,8 @@ pub enum Extension {
     AuthEvents,
     /// The endpoint [`present`](crate::present).
     Present,
+    /// The endpoint [`head_digests`](crate::head_digests).
+    HeadDigests,
 }
 
 pub type Extensions = BTreeSet<Extension>;
@@ -53,6 +55,7 @@ impl ExtensionMode {
                 Extension::Gossip,
                 Extension::AuthEvents,
                 Extension::Present,
+                Extension::HeadDigests,
             ]
             .into(),
             Self::Plain => [].into(),

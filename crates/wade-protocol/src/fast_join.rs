@@ -32,4 +32,7 @@ pub struct KeyHints {
     /// The first of the `speakers` have sent these events.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history_end: Option<HistoryEnd>,
+    /// The ID of a [primer](super::primer).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub primer: Option<u64>,
 }

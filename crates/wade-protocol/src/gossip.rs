@@ -25,17 +25,34 @@ pub enum Role {
     Host,
 }
 
+/// How the asker would have the events written. It reads JSON in any case.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Format {
+    Packed,
+    #[default]
+    #[serde(other)]
+    Json,
+}
+
 #[request]
 pub struct Request {
     #[ruma_api(path)]
     pub room_id: OwnedRoomId,
     #[ruma_api(query)]
     pub role: Role,
+    #[ruma_api(query)]
+    #[serde(default, skip_serializing_if = "ruma::serde::is_default")]
+    pub format: Format,
 }
 
 impl Request {
     pub fn new(room_id: OwnedRoomId, role: Role) -> Self {
-        Self { room_id, role }
+        Self { room_id, role, format: Format::Json }
+    }
+
+    pub fn asking_for(self, format: Format) -> Self {
+        Self { format, ..self }
     }
 }
 

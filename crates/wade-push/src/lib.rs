@@ -11,15 +11,13 @@ mod rules;
 mod timeline;
 mod unread;
 
-use std::sync::Arc;
-
-use wade_graph::ServerAcl;
+use wade_blocklist::Blocklist;
 use wade_net::WebClient;
 use wade_poll::Poller;
 use wade_store::Store;
 
 pub use self::{
-    notifications::{Notification, Notifications, Recipient},
+    notifications::{Notification, Notifications, Recent, Recipient},
     pushers::Pushers,
     rules::{PushRules, PushRulesContent, require_cheap},
     unread::{Counts, UnreadCounts},
@@ -32,7 +30,7 @@ pub struct Push {
 
 impl Push {
     /// Resumes each pusher where it was.
-    pub fn start(store: Store, poller: Poller, web: WebClient, servers: Arc<ServerAcl>) -> Self {
+    pub fn start(store: Store, poller: Poller, web: WebClient, servers: Blocklist) -> Self {
         let notifications = Notifications::new(store.clone(), servers);
         Self { pushers: Pushers::start(store, poller, notifications.clone(), web), notifications }
     }

@@ -2,10 +2,18 @@
 //! and rules, and what is kept in memory only saves doing so again.
 
 mod backlog;
+mod recent;
 mod room;
 mod stay;
 
-use std::{collections::HashMap, ops::Range, sync::Arc};
+use std::{
+    collections::HashMap,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
 
 use parking_lot::Mutex;
 use quick_cache::{Weighter, sync::Cache};
@@ -14,14 +22,15 @@ use ruma::{
 };
 use serde_json::value::RawValue;
 use wade_account_data::IgnoredUsers;
-use wade_graph::ServerAcl;
+use wade_blocklist::Blocklist;
 use wade_rooms::{LogIndex, Mark, Result, View};
 use wade_store::{
     Store, StreamPosition,
     change_index::{Cursor, Kind, Kinds},
 };
 
-use self::room::RoomProgress;
+pub use self::recent::Recent;
+use self::{recent::RecentLists, room::RoomProgress};
 use crate::{
     evaluation::{CompiledRules, ParsedEvent, RoomContext},
     rules::PushRulesContent,
@@ -38,8 +47,6 @@ const MAX_EVENTS_PER_ROOM: u64 = 10_000;
 /// How many rows of a new backlog are counted at once. The rest follows in smaller parts, between syncs.
 const BACKLOG_AT_ONCE: u64 = 100_000;
 const BACKLOG_IN_A_PART: u64 = 3000;
-/// Mentions that have been read are still listed for this many rows before those.
-const READ_MENTIONS_SPAN: u64 = 100_000;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -47,23 +54,25 @@ pub struct Notifications(Arc<Shared>);
 
 struct Shared {
     store: Store,
-    servers: Arc<ServerAcl>,
+    servers: Blocklist,
     timelines: Timelines,
+    recent: RecentLists,
     users: Cache<OwnedUserId, (usize, Arc<Mutex<UserProgress>>), ByBytes>,
 }
 
 /// An event in a room's log that has notified a user.
+#[derive(Clone)]
 pub struct Notification {
     pub log_index: LogIndex,
     pub time: MilliSecondsSinceUnixEpoch,
-    pub actions: Vec<Action>,
+    pub actions: Arc<[Action]>,
     pub is_highlight: bool,
-    pub is_read: bool,
 }
 
 /// One user's notifications, for the length of one request. All of its methods block.
 pub struct Recipient<'r> {
     timelines: &'r Timelines,
+    recent: &'r RecentLists,
     user: &'r mut UserProgress,
 }
 
@@ -79,6 +88,8 @@ struct UserProgress {
 }
 
 struct Preferences {
+    /// No others that this process has read have the same.
+    serial: u64,
     user_id: OwnedUserId,
     stored_rules: Option<String>,
     rules: CompiledRules,
@@ -95,7 +106,9 @@ pub(crate) struct EarlierPreferences {
 
 impl Preferences {
     fn new(user_id: &UserId, rules: Option<&RawValue>, ignored: IgnoredUsers) -> Self {
+        static SERIALS: AtomicU64 = AtomicU64::new(0);
         Self {
+            serial: SERIALS.fetch_add(1, Ordering::Relaxed),
             user_id: user_id.to_owned(),
             stored_rules: rules.map(|json| json.get().to_owned()),
             rules: CompiledRules::new(&PushRulesContent::new(user_id, rules).global),
@@ -119,7 +132,7 @@ impl Preferences {
             ParsedEvent::new(invite).filter(|event| !ignored.hides_invites_from(&event.sender));
         let Some(event) = event else { return Ok(None) };
         let context = RoomContext { id: room, view: None, display_name: None };
-        Ok(rules.in_room(room).notifying(&event, &context)?.map(|rule| rule.actions.clone()))
+        Ok(rules.in_room(room).notifying(&event, &context)?.map(|rule| rule.actions.to_vec()))
     }
 }
 
@@ -130,9 +143,15 @@ impl EarlierPreferences {
 }
 
 impl Notifications {
-    pub(crate) fn new(store: Store, servers: Arc<ServerAcl>) -> Self {
+    pub(crate) fn new(store: Store, servers: Blocklist) -> Self {
         let users = Cache::with_weighter(1024, USERS_BYTES, ByBytes);
-        Self(Arc::new(Shared { store, servers, timelines: Timelines::default(), users }))
+        Self(Arc::new(Shared {
+            store,
+            servers,
+            timelines: Timelines::default(),
+            recent: RecentLists::default(),
+            users,
+        }))
     }
 
     /// The list that is kept here anyway, which spares a sync the read. This blocks.
@@ -146,14 +165,15 @@ impl Notifications {
         user_id: &UserId,
         work: impl FnOnce(&mut Recipient) -> Result<T, E>,
     ) -> Result<T, E> {
-        let Shared { store, servers, timelines, users } = &*self.0;
+        let Shared { store, servers, timelines, recent, users } = &*self.0;
         let (old_weight, shared) = users.get(user_id).unwrap_or_default();
         let mut user = shared.lock();
         user.refresh(store, user_id, servers)?;
-        let answer = work(&mut Recipient { timelines, user: &mut user });
+        let answer = work(&mut Recipient { timelines, recent, user: &mut user });
         let weight = (user.weight + 256 * user.receipts.len()).next_multiple_of(1024);
         if weight != old_weight {
             users.insert(user_id.to_owned(), (weight, shared.clone()));
+            timelines.make_room_for(users.len());
         }
         answer
     }
@@ -164,12 +184,13 @@ impl UserProgress {
         &mut self,
         store: &Store,
         user_id: &UserId,
-        servers: &Arc<ServerAcl>,
+        servers: &Blocklist,
     ) -> wade_store::Result<()> {
         let index = store.changes();
         let head = index.head();
         let changed = self.read_at.map_or(Kinds::ALL, |at| index.changed(&user_id.into(), at));
-        if changed.has(Kind::AccountData) {
+        let is_outdated = self.preferences.as_ref().is_some_and(|it| it.ignored.is_outdated());
+        if changed.has(Kind::AccountData) || is_outdated {
             self.read_preferences(store, user_id, servers)?;
         }
         if changed.has(Kind::Receipts) {
@@ -186,7 +207,7 @@ impl UserProgress {
         &mut self,
         store: &Store,
         user_id: &UserId,
-        servers: &Arc<ServerAcl>,
+        servers: &Blocklist,
     ) -> wade_store::Result<()> {
         /// What the default rules take once they are compiled.
         const DEFAULT_RULES_BYTES: usize = 8192;
@@ -301,17 +322,10 @@ impl Recipient<'_> {
         Ok(found)
     }
 
-    /// The notifications among a room's latest events and the mentions before them, read or not,
-    /// oldest first.
-    pub fn recent(&mut self, view: &View, mark: Mark) -> Result<Vec<Notification>> {
+    /// Whether the notification at `row` has been read, in a room that is at `mark` or later.
+    pub fn has_read(&mut self, view: &View, mark: Mark, row: LogIndex) -> Result<bool> {
         self.advance(&[(view, mark)])?;
-        let room = &self.user.rooms[view.id()];
-        let start = first_evaluated(room.stay.joined_at, mark.log_end);
-        let preferences = self.user.preferences();
-        let oldest = LogIndex(start.0.saturating_sub(READ_MENTIONS_SPAN)).max(room.stay.joined_at);
-        let oldest = room.unread.oldest().map_or(oldest, |unread| unread.min(oldest));
-        let rows = room.rows(preferences, view, oldest..start)?;
-        room.list(self.timelines, preferences, view, rows, mark)
+        Ok(!self.user.rooms[view.id()].unread.contains(row))
     }
 
     /// The actions for an invite, if it notifies.
@@ -347,10 +361,13 @@ impl Recipient<'_> {
             store.map_in_parallel(rooms.iter().zip(known), |(&(view, mark), known)| {
                 let mut room = RoomProgress::resume(known, view, preferences, mark)?;
                 let start = room.evaluated_until.max(read(view).everywhere);
-                let passed_over = start..first_evaluated(start, mark.log_end);
-                let budget =
-                    if passed_over.is_empty() { BACKLOG_IN_A_PART } else { BACKLOG_AT_ONCE };
-                room.evaluate(self.timelines, preferences, view, passed_over, mark)?;
+                let mut budget = BACKLOG_IN_A_PART;
+                for Range { start, end } in live_stretches(view, start..mark.log_end)? {
+                    let passed_over = start..first_evaluated(start, end);
+                    budget = if passed_over.is_empty() { budget } else { BACKLOG_AT_ONCE };
+                    let mark = Mark { log_end: end, ..mark };
+                    room.evaluate(self.timelines, preferences, view, passed_over, mark)?;
+                }
                 let is_recounted =
                     room.settle(self.timelines, preferences, (view, mark), read(view), budget)?;
                 // The user's syncs wake to tell of this, and to go on counting.
@@ -365,6 +382,19 @@ impl Recipient<'_> {
         self.user.rooms.extend(evaluated);
         Ok(())
     }
+}
+
+/// The part of `rows` that came as news in each participation, oldest first. The last may be empty.
+/// Rows are walked by number, and 2^40 unused numbers lie between two participations.
+fn live_stretches(view: &View, rows: Range<LogIndex>) -> Result<Vec<Range<LogIndex>>> {
+    let until = |end: LogIndex| rows.start.max(LogIndex::start_of(end.participation()))..end;
+    let (latest, mut stretches) = (rows.end.participation(), Vec::new());
+    if rows.start.participation() < latest {
+        let all = view.stretches()?.into_iter().rev().map(|it| until(it.end));
+        stretches.extend(all.filter(|it| !it.is_empty() && it.end.participation() < latest));
+    }
+    stretches.push(until(rows.end));
+    Ok(stretches)
 }
 
 /// The row of `start..end` from which every event is evaluated.

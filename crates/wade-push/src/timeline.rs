@@ -17,6 +17,11 @@ use crate::evaluation::{Content, ParsedEvent};
 const BLOCK_ROWS: u64 = 32;
 /// About 2,000 messages. Users who follow a room share only its newest.
 const CACHE_BYTES: u64 = 4 << 20;
+/// A crowd takes longer to serve, and so is spread over more of them. Once it is spread over more than the cache
+/// has, each user parses them all, and it never catches up (journal/what-a-waiting-client-holds.md).
+const CACHE_BYTES_FOR_A_USER: u64 = 4 << 10;
+/// More messages than are ever evaluated for one user in one room.
+const MOST_CACHE_BYTES: u64 = 32 << 20;
 /// How far a reaction or an edit is followed to find its thread ("Threaded read receipts").
 const MAX_RELATION_HOPS: usize = 3;
 
@@ -71,6 +76,14 @@ impl Default for Timelines {
 }
 
 impl Timelines {
+    pub(crate) fn make_room_for(&self, users: usize) {
+        let bytes = CACHE_BYTES + CACHE_BYTES_FOR_A_USER * users as u64;
+        let bytes = (bytes - bytes % CACHE_BYTES).min(MOST_CACHE_BYTES);
+        if bytes > self.0.capacity() {
+            self.0.set_capacity(bytes);
+        }
+    }
+
     /// Visits the live events in the `earlier` rows, and those from `start` up to `mark`, oldest first.
     pub(crate) fn visit(
         &self,
@@ -110,10 +123,12 @@ impl Timelines {
 }
 
 fn read(view: &View, rows: Range<LogIndex>, mark: Mark) -> Result<Vec<Arc<TimelineEvent>>> {
-    let entries = view.log(rows, Direction::Forward, Display::Late, BLOCK_ROWS as usize)?;
+    let rows = view.shown_rows(rows, Direction::Forward, Display::Late, BLOCK_ROWS as usize)?;
+    let entries = view.entries(&rows)?;
     let speech = mentions::speech_among(view, entries.iter().map(|entry| &*entry.event))?;
-    let parsed =
-        entries.iter().map(|entry| parse(view, entry, mark, speech.contains(&entry.event.index)));
+    let parsed = entries.iter().zip(&rows).map(|(entry, row)| {
+        parse(view, entry, mark, speech.contains(&entry.event.index), row.display == Display::Late)
+    });
     parsed.filter_map(Result::transpose).collect()
 }
 
@@ -122,6 +137,7 @@ fn parse(
     entry: &LogEntry,
     mark: Mark,
     is_speech: bool,
+    is_late: bool,
 ) -> Result<Option<Arc<TimelineEvent>>> {
     let LogEntry { log_index, event, .. } = entry;
     let Some(mut parsed) = ParsedEvent::new(event.json()) else { return Ok(None) };
@@ -142,10 +158,7 @@ fn parse(
         thread,
         is_redacted,
         is_speech: is_speech && !is_adrift,
-        is_late: view
-            .store()
-            .log_row(view.number(), *log_index)?
-            .is_some_and(|it| it.display == Display::Late),
+        is_late,
         redacts: redacted_by(view, event)?,
         weight: size_of::<TimelineEvent>() + parsed.weight() + entry_bytes,
         restricted,

@@ -144,9 +144,10 @@ impl Unread {
         firsts.flatten().min().map(LogIndex)
     }
 
-    pub(crate) fn contains(&self, thread: &Thread, event: LogIndex) -> bool {
-        let sets = self.0.get(thread);
-        sets.is_some_and(|sets| sets.plain.contains(event.0) || sets.highlights.contains(event.0))
+    pub(crate) fn contains(&self, event: LogIndex) -> bool {
+        self.0
+            .values()
+            .any(|sets| sets.plain.contains(event.0) || sets.highlights.contains(event.0))
     }
 
     /// The newest `limit` wanted highlights in `rows`, and as many of all wanted notifications.
@@ -174,11 +175,13 @@ impl Unread {
         Ok(found.iter().map(LogIndex).collect())
     }
 
+    /// It must have been [trimmed](Self::trim). What is `read` beyond that covers no highlight, since a
+    /// mention must not pass for read by a receipt that was sent before it came.
     pub(crate) fn counts(&self, read: &ReadUpTo) -> UnreadCounts {
         let mut all = UnreadCounts::default();
         for (thread, Sets { plain, highlights }) in &self.0 {
             let unread = read.in_thread(thread).0..;
-            let highlight_count = highlights.range_cardinality(unread.clone());
+            let highlight_count = highlights.len();
             let counts = Counts {
                 notification_count: plain.range_cardinality(unread) + highlight_count,
                 highlight_count,

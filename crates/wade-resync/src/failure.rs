@@ -111,6 +111,7 @@ impl From<Failure> for RemoteError {
                         ErrorCode::Unknown,
                         error.for_caller(server),
                     )
+                    .with_message_for_admins(&failure)
                 })
             }
             Failure::UnsupportedVersion(error) => {

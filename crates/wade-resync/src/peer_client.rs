@@ -3,6 +3,7 @@
 mod backlogs;
 mod chunks;
 mod claimed_levels;
+mod comparison;
 mod content_recovery;
 mod credence;
 mod expired_branches;
@@ -11,8 +12,11 @@ mod heads;
 mod history;
 mod keyless_ancestors;
 mod keyless_changes;
+mod keyless_events;
 mod loading;
+mod loading_order;
 mod lost_events;
+mod missed_redactions;
 mod outliers;
 mod overload;
 mod pace;
@@ -37,15 +41,17 @@ use ruma::{OwnedRoomId, OwnedServerName};
 use wade_keys::{KeyRing, Route, WayIn, verify::Verifier};
 use wade_limits::{RateLimiter, RateLimits, members};
 use wade_net::Transport;
-use wade_rooms::{Room, RoomLocks};
+use wade_rooms::Room;
 use wade_store::Store;
+use wade_tasks::Turns;
 
 pub(crate) use self::question::STEPS_BEFORE_ASKING_FOR_ALL;
 pub(crate) use self::state::events_at_join;
 #[cfg(any(test, fuzzing))]
 pub(crate) use self::state_ids::Answer as StateIdsAnswer;
-use self::{backlogs::Backlogs, overload::Overload};
+use self::{backlogs::Backlogs, loading_order::LoadingOrder, overload::Overload};
 pub use self::{
+    comparison::Comparison,
     heads::{MAX_HEADS, TEMPLATE_LIMITS},
     history::{EVENTS_IN_A_PAGE, MAX_STARTING_POINTS, PROMPT_PAGE, RawPage},
     question::{Answer, Copies, Question},
@@ -67,7 +73,8 @@ pub struct PeerClients {
     pub reports: ResyncReports,
     snapshots: Snapshots,
     /// A room downloads one whole state at a time from Wade servers, and one from plain servers.
-    whole_states: [RoomLocks; 2],
+    whole_states: Arc<[Turns<OwnedRoomId>; 2]>,
+    loading_order: LoadingOrder,
     recoveries: content_recovery::Recoveries,
     keyless_since: unusable::KeylessSince,
     listed: Arc<RateLimiter<(OwnedRoomId, OwnedServerName)>>,
@@ -96,7 +103,8 @@ impl PeerClients {
             backlogs: Backlogs::default(),
             overload: Overload::default(),
             snapshots,
-            whole_states: Default::default(),
+            whole_states: [Turns::new(1), Turns::new(1)].into(),
+            loading_order: LoadingOrder::new(snapshot::LOADED_AT_ONCE),
             keyless_since: Default::default(),
             recoveries: content_recovery::Recoveries::new(store),
             listed: RateLimiter::new(members::LISTED_BYTES, RateLimits::Enforced).into(),

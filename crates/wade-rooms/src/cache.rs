@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    hash::Hash,
+    hash::{Hash, RandomState},
     ops::Range,
     sync::Arc,
 };
@@ -15,7 +15,8 @@ use quick_cache::{
 use ruma::{EventId, OwnedRoomId, OwnedServerName, ServerName, events::TimelineEventType};
 use tokio::sync::Semaphore;
 use wade_graph::{
-    Body, Event, EventHash, EventIndex, Graph, LateAuth, Node, NodeId, Pdu, RoomVersion, ServerAcl,
+    Body, Digest, Event, EventHash, EventIndex, Graph, LateAuth, Node, NodeId, Pdu, RoomVersion,
+    ServerAcl,
 };
 use wade_limits::{
     Claims, RateLimiter,
@@ -61,12 +62,16 @@ pub(crate) struct Caches {
     /// The weight of each room's pending events.
     pub(crate) pending: Claims<RoomNumber>,
     pub(crate) latest_rows: LatestRows,
+    /// The last state that a whole list has matched, and a secretly keyed hash of that list.
+    pub(crate) last_listed: Mutex<Option<(Digest, RandomState, u64)>>,
     pub(crate) erased_users: RwLock<BTreeSet<ruma::OwnedUserId>>,
     /// The rooms that are over their share of the disk.
     pub(crate) over_share: RwLock<BTreeMap<RoomNumber, (Growth, RateLimiter<OwnedServerName>)>>,
     /// Those that may fetch no more state and history.
     pub(crate) without_space: RwLock<BTreeSet<RoomNumber>>,
     pub(crate) disk_shares: disk::Shares,
+    /// See [`crate::Rooms::keep_out`].
+    pub(crate) blocklist: std::sync::OnceLock<wade_blocklist::Blocklist>,
     /// See [`crate::Rooms::trust_witnesses`].
     pub(crate) trusts_witnesses: std::sync::atomic::AtomicBool,
 }
@@ -95,9 +100,11 @@ impl Default for Caches {
             acl_verdicts: Cache::new(ACL_VERDICTS),
             own_ancestors: Cache::new(NEWLY_JOINED_ROOMS),
             purpose: Purpose::Serving,
+            blocklist: Default::default(),
             resolving: Semaphore::new(RESOLUTIONS_AT_ONCE),
             pending: Claims::in_memory(PENDING_IN_ALL_ROOMS),
             latest_rows: LatestRows::default(),
+            last_listed: Mutex::default(),
             erased_users: RwLock::default(),
             over_share: RwLock::default(),
             without_space: RwLock::default(),

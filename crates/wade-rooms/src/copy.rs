@@ -7,8 +7,8 @@ use std::{
 
 use ruma::{EventId, OwnedEventId, OwnedServerName, RoomId};
 use wade_graph::{
-    Edits, Event, EventHash, EventIndex, Identity, Pdu, Prefix, RoomVersion, Slot, State,
-    Unauthorized, Unverified,
+    AuthEvents, Digest, Edits, Entry, Event, EventHash, EventIndex, Identity, Pdu, Prefix,
+    RoomVersion, Slot, State, Unauthorized, Unverified,
 };
 use wade_store::{Batch, Store, rooms::Verdict};
 
@@ -42,6 +42,9 @@ pub struct Difference {
 /// [finished](Self::finish). Until then, [`Self::erase_unfinished`] removes it.
 pub struct RoomCopy {
     copier: Copier,
+    version: RoomVersion,
+    /// The events that are in the timeline.
+    appended: roaring::RoaringBitmap,
     changes: usize,
     bytes: usize,
 }
@@ -61,7 +64,13 @@ impl RoomCopy {
             caches: Arc::new(Caches::default()),
             tuning: &Tuning::DEFAULT,
         };
-        Ok(Self { copier: Copier::new(Engine::load(cache, identity)?), changes: 0, bytes: 0 })
+        Ok(Self {
+            copier: Copier::new(Engine::load(cache, identity)?),
+            version,
+            appended: Default::default(),
+            changes: 0,
+            bytes: 0,
+        })
     }
 
     /// Removes what the last copy has written, if it was never finished.
@@ -84,7 +93,7 @@ impl RoomCopy {
 
     /// Those that must be stored before `event` can be.
     pub fn missing_auth_events(&mut self, event: &Pdu) -> Result<Vec<OwnedEventId>> {
-        Ok(self.copier.engine().authorizers(event)?.err().unwrap_or_default())
+        Ok(self.copier.engine().judge().authorizers(event)?.err().unwrap_or_default())
     }
 
     /// Stores a new event as an outlier. If it is accepted although its auth events, as they are
@@ -104,13 +113,14 @@ impl RoomCopy {
     /// positions.
     pub fn append(&mut self, event: &Event, placement: Placement) -> Result<()> {
         self.commit_if_due()?;
+        self.appended.insert(event.index.0);
         self.copier.append(event, placement)
     }
 
     /// Has a stored redaction count whatever our own rules say, since it did on the other server.
     pub fn enforce_redaction(&mut self, redaction: &Event) -> Result<()> {
         self.commit_if_due()?;
-        let room = self.copier.engine().cache().number;
+        let room = self.copier.engine().base.cache().number;
         self.batch().set_room_field(room, &inherited_field(redaction.index), &true);
         Ok(())
     }
@@ -123,7 +133,7 @@ impl RoomCopy {
 
     pub fn edit_state(&mut self, state: State, edits: Edits) -> Result<State> {
         self.changes += edits.len();
-        self.copier.engine().edit_state(state, edits)
+        self.copier.engine().base.edit_state(state, edits)
     }
 
     pub fn differences(&self, state: State, mut listed: ListedState) -> Result<Vec<Difference>> {
@@ -137,6 +147,49 @@ impl RoomCopy {
         Ok(differences.into_iter().chain(listed.into_iter().map(only_listed)).collect())
     }
 
+    /// For a kick or a ban whose flag may have been redacted away.
+    pub(crate) fn keep_as_redacting_ban(&mut self, ban: &Event) {
+        let room = self.copier.engine().base.cache().number;
+        if let Some(user) = ban.target() {
+            self.batch().add_redacting_ban(room, user, ban.index);
+        }
+    }
+
+    pub(crate) fn has_place(&mut self, id: &EventId) -> Result<bool> {
+        Ok(self.find(id)?.is_some_and(|event| self.appended.contains(event.index.0)))
+    }
+
+    /// The state after an event whose parents are all in the timeline, and the entry that it replaces.
+    pub(crate) fn derive(
+        &mut self,
+        event: &Event,
+        is_rejected: bool,
+    ) -> Result<(State, Option<Entry>)> {
+        let parents = event.prev_events();
+        for parent in parents {
+            if !self.has_place(parent)? {
+                return Err(crate::Error::invalid(format!(
+                    "no earlier line places its parent {parent}"
+                )));
+            }
+        }
+        let before = if parents.is_empty() { State::EMPTY } else { self.set_heads(parents)? };
+        let (graph, version) = (self.copier.graph(), self.version);
+        let Some(entry) = event.entry().filter(|_| !is_rejected) else { return Ok((before, None)) };
+        let replaced = before.get(graph, entry.slot)?;
+        let slots = event.auth_slots(version).unwrap_or_default();
+        let found = slots.into_iter().filter_map(|slot| before.event(graph, slot).transpose());
+        if found.collect::<Result<AuthEvents>>()?.check(version, event).is_err() {
+            return Ok((before, replaced));
+        }
+        Ok((self.edit_state(before, Edits::from([(entry.slot, Some(entry))]))?, replaced))
+    }
+
+    pub(crate) fn digest_and_members(&self, state: State) -> Result<(Digest, u32)> {
+        let graph = self.copier.graph();
+        Ok((state.digest(graph)?, state.tally(graph, Prefix::MEMBERS)?.joined))
+    }
+
     /// Ends the timeline, and gives the current state.
     pub fn set_heads(&mut self, heads: &[OwnedEventId]) -> Result<State> {
         self.copier.set_heads(heads)
@@ -144,7 +197,7 @@ impl RoomCopy {
 
     /// The servers that have a joined member in `state`, which may include ours.
     pub fn servers_in(&mut self, state: State) -> Result<BTreeSet<OwnedServerName>> {
-        self.copier.engine().servers_in(state)
+        self.copier.engine().outbox().servers_in(state)
     }
 
     /// Once the heads are set, what is added to it is committed together with the room.

@@ -37,6 +37,11 @@ impl<const SHARE: usize> FairList<SHARE> {
         self.0.iter().find(|(listed, _)| *listed == event).map(|(_, server)| &**server)
     }
 
+    /// Whether another event of `server` would displace none.
+    pub(crate) fn has_room_for(&self, server: &ServerName) -> bool {
+        self.0.len() < IN_ALL && self.charged_to(|it| it == server.as_str()).count() < SHARE
+    }
+
     /// Gives the event that had to make room, if any, and its server: the oldest of the server that has the most.
     pub(crate) fn insert(
         &mut self,

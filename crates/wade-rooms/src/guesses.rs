@@ -3,10 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use wade_graph::{EventIndex, State};
-use wade_store::rooms::{EventMeta, LogIndex};
-
-use crate::join_boundary::own_state_after;
+use wade_graph::EventIndex;
+use wade_store::rooms::LogIndex;
 
 /// Cheap to clone.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -28,11 +26,6 @@ impl Guesses {
     pub fn has_more_than(&self, earlier: &Self) -> bool {
         !Arc::ptr_eq(&self.at, &earlier.at) && !self.at.is_subset(&earlier.at)
     }
-}
-
-/// [`own_state_after`], unless that rests on a guess.
-pub(crate) fn known_state_after(meta: &EventMeta, join: LogIndex) -> Option<State> {
-    own_state_after(meta, join).filter(|_| meta.has_known_full_state())
 }
 
 #[derive(Serialize, Deserialize)]

@@ -9,9 +9,10 @@ use wade_graph::{Identity, Prefix, RoomVersion, Unverified};
 use wade_store::{Limits, Store};
 
 use crate::{
-    Error, Result,
+    Error, Imported, Result,
     cache::{Caches, ReadCache},
     engine::{Engine, Loader},
+    export,
     tuning::Tuning,
 };
 
@@ -23,19 +24,11 @@ const EVENTS_PER_COMMIT: u64 = 4096;
 /// are all in the file takes its state from them; any other is taken to follow everything before
 /// it, which is how a room is loaded without its old messages. Formats, content hashes and the
 /// authorization rules are checked. Signatures are not: the keys may be long gone, and the
-/// operator vouches for the file.
+/// operator vouches for the file. In [an export](crate::View::export), notes give the verdicts and states instead.
 pub struct Import {
     loader: Loader,
     cache: ReadCache,
     events: u64,
-}
-
-#[derive(Debug)]
-pub struct Imported {
-    pub room_id: OwnedRoomId,
-    pub events: u64,
-    pub rejected: u64,
-    pub joined_members: u32,
 }
 
 impl Import {
@@ -48,8 +41,18 @@ impl Import {
     ) -> Result<Imported, (u64, Error)> {
         let store = store.within(Limits::IMPORTING);
         let first = events.next().unwrap_or_else(|| Err(Error::invalid("there are no events")));
-        let begun = first.and_then(|json| Ok((Self::begin(store, identity, &json)?, json)));
-        let (mut import, first) = begun.map_err(|error| (1, error))?;
+        let named = first.and_then(|json| Ok((Self::new_room_in(&store, &json)?, json)));
+        let ((id, version), first) = named.map_err(|error| (1, error))?;
+        if export::is_export(&first) {
+            let (mut count, number) =
+                (0, store.unused_room_number().map_err(|error| (1, error.into()))?);
+            let lines = [Ok(first)].into_iter().chain(events).inspect(|_| count += 1);
+            return export::read(&store, identity, (&id, version), lines).map_err(|error| {
+                let _ = store.erase_unannounced_room(number);
+                (count, error)
+            });
+        }
+        let mut import = Self::begin(store, identity, id, version).map_err(|error| (1, error))?;
 
         let outcome = [Ok(first)].into_iter().chain(events).try_for_each(|json| {
             import.events += 1;
@@ -62,7 +65,8 @@ impl Import {
         })
     }
 
-    fn begin(store: Store, identity: Arc<Identity>, create: &str) -> Result<Self> {
+    /// The room that `create` begins, unless this server knows it.
+    fn new_room_in(store: &Store, create: &str) -> Result<(OwnedRoomId, RoomVersion)> {
         #[derive(Deserialize)]
         struct Create {
             #[serde(rename = "type")]
@@ -83,6 +87,15 @@ impl Import {
         if store.rooms()?.iter().any(|room| room.id == id) || store.is_closed(&id)? {
             return Err(Error::invalid(format!("this server already knows {id}")));
         }
+        Ok((id, version))
+    }
+
+    fn begin(
+        store: Store,
+        identity: Arc<Identity>,
+        id: OwnedRoomId,
+        version: RoomVersion,
+    ) -> Result<Self> {
         let number = store.unused_room_number()?;
         let cache = ReadCache {
             number,
@@ -111,7 +124,7 @@ impl Import {
         let (state, rejected) = self.loader.finish()?;
         let joined_members = state.tally(&self.cache, Prefix::MEMBERS)?.joined;
         let room_id = self.cache.id.clone();
-        Ok(Imported { room_id, events: self.events, rejected, joined_members })
+        Ok(Imported { room_id, events: self.events, rejected, joined_members, history: Vec::new() })
     }
 }
 

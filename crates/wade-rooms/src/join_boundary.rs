@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use ruma::{EventId, MilliSecondsSinceUnixEpoch, UInt, uint};
 use serde::{Deserialize, Serialize};
-use wade_graph::{GREATEST_DEPTH, Pdu, State, extended_depth};
-use wade_store::rooms::{EventMeta, LogIndex};
+use wade_graph::{GREATEST_DEPTH, Pdu, extended_depth};
 
 use crate::{HistoryEnd, history_end::ResidentsWord};
 
@@ -66,6 +65,11 @@ impl JoinBoundary {
         self.word.as_deref()
     }
 
+    /// Whether anything can be before it. Nothing is older than the room's creation.
+    pub(crate) fn has_a_past(&self) -> bool {
+        self.depth > 1
+    }
+
     /// Whether the resident has said where history ends.
     pub fn has_an_end(&self) -> bool {
         self.word.is_some()
@@ -111,12 +115,6 @@ impl JoinBoundary {
         event.depth() < self.depth
             && by_word().unwrap_or(Some(event.origin_server_ts()) < self.time)
     }
-}
-
-/// The state after an event that has been added to the graph since `join`, unless it may be older.
-pub(crate) fn own_state_after(meta: &EventMeta, join: LogIndex) -> Option<State> {
-    let is_since_join = !meta.below_join && meta.log_index >= Some(join);
-    meta.under_full_state.filter(|_| is_since_join).map(|result| result.after)
 }
 
 /// Whether `event` is both deeper and later than `other`. Either alone may be so of an ancestor.

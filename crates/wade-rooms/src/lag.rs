@@ -39,6 +39,16 @@ const LONGEST_BACKLOG: Duration = Duration::from_secs(30);
 pub struct Lag {
     behind: Arc<Mutex<Option<Range<Instant>>>>,
     events_left: Arc<AtomicU64>,
+    spool: Arc<Mutex<Option<SpoolFront>>>,
+}
+
+/// How far a room has come that takes its spooled events as fast as it can.
+#[derive(Clone, Copy)]
+pub struct SpoolFront {
+    /// What deeper events lack is most likely in the spool.
+    pub depth: u64,
+    /// Unless it has gone on by then, it no longer does.
+    pub until: Instant,
 }
 
 impl Lag {
@@ -82,6 +92,14 @@ impl Lag {
 
     pub fn set_events_left(&self, events: u64) {
         self.events_left.store(events, Ordering::Relaxed);
+    }
+
+    pub fn spool_front(&self) -> Option<SpoolFront> {
+        *self.spool.lock()
+    }
+
+    pub fn set_spool_front(&self, front: Option<SpoolFront>) {
+        *self.spool.lock() = front;
     }
 
     /// Whether the `room` is behind, or has events that wait on disk.

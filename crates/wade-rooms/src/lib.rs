@@ -32,15 +32,19 @@ mod destinations;
 mod disk_shares;
 mod disputed_past;
 mod disputes;
+mod dummy;
 mod engine;
 mod error;
 mod expiry;
+mod export;
 mod fair_list;
 mod full_state;
 mod guesses;
 mod history_end;
+mod history_gap;
 mod horizon;
 mod import;
+mod imported;
 mod in_flight;
 mod interim;
 mod join_boundary;
@@ -50,18 +54,21 @@ mod link;
 mod more_readers;
 mod notifier;
 mod open_room;
+mod our_join;
 mod prechecked;
 mod read_ahead;
 mod redactions;
+mod removal;
 mod restrictions;
 mod room;
-mod room_locks;
+mod room_fields;
 mod rooms;
 mod scratch;
 mod seal;
 mod send_gate;
 mod skeleton;
 mod spare_tips;
+mod state_settings;
 mod status;
 mod sticky;
 #[cfg(test)]
@@ -73,6 +80,7 @@ mod tuning;
 mod unproven;
 mod unused_nodes;
 mod view;
+mod who_reads;
 mod writer;
 
 pub use wade_store::rooms::{
@@ -90,25 +98,28 @@ pub use self::{
     destinations::Destinations,
     disputed_past::DisputedPast,
     disputes::{Dispute, Disputes},
+    dummy::is_dummy,
     engine::{
-        Arrival, Authenticity, Backfilled, Credence, Gap, Giver, Glimpse, History, JoinTemplate,
-        KeySearch, MemberBatch, Members, Placement, Reception, Removal, Replay, Replayed,
-        SendCondition, Stop, Unstorable, is_dummy,
+        Arrival, Authenticity, Backfilled, Credence, Giver, Glimpse, History, JoinTemplate,
+        KeySearch, MemberBatch, Members, Placement, Reception, Replay, Replayed, SendCondition,
+        Stop, Unstorable, assert_invariants,
     },
     error::{Error, PolicyRefusal, Result},
     expiry::Sweep,
     guesses::Guesses,
     history_end::HistoryEnd,
+    history_gap::Gap,
     horizon::Horizon,
-    import::{Import, Imported},
+    import::Import,
+    imported::Imported,
     interim::Interim,
     join_boundary::JoinBoundary,
-    lag::Lag,
+    lag::{Lag, SpoolFront},
     link::Link,
     prechecked::Prechecked,
+    removal::Removal,
     restrictions::ReportedRemoval,
-    room::{Comparison, JoinAnswer, PolicyClient, Room, SuppliedState},
-    room_locks::RoomLocks,
+    room::{Comparison, Derived, JoinAnswer, PolicyClient, Room, SuppliedState},
     rooms::Rooms,
     send_gate::SendBlock,
     skeleton::Skeleton,

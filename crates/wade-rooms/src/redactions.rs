@@ -28,6 +28,11 @@ pub(crate) fn may_redact(
     Ok(target.is_some_and(|it| it.sender() == sender) || powers.may_redact(version, sender))
 }
 
+/// Whether a witness's word can have `event` shown stripped. What the rules read is needed whole, and so is an ACL.
+pub(crate) fn may_be_withheld(event: &Event) -> bool {
+    event.state_key().is_some() && !event.loses_rules_when_redacted() && !event.is_server_acl()
+}
+
 /// The name of the saved field that says whether a redaction came after its sender lost the power.
 pub(crate) fn too_late_field(redaction: EventIndex) -> String {
     format!("too late {}", redaction.0)

@@ -1,5 +1,7 @@
 //! The handle through which a room is changed and read.
 
+mod blocklist;
+mod derived;
 mod disputes;
 mod joining;
 mod policy;
@@ -13,15 +15,17 @@ use std::{
     time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedUserId, RoomId};
 use tokio::sync::watch;
 use wade_graph::{FullState, RoomVersion};
 use wade_limits::{Claims, users};
-use wade_store::StreamPosition;
+use wade_store::{StreamPosition, rooms::RoomNumber};
+use wade_tasks::Turns;
 
-use self::policy::SendersTurns;
 pub(crate) use self::policy::SharedPolicyClient;
 pub use self::{
+    derived::Derived,
     joining::JoinAnswer,
     policy::PolicyClient,
     supplied_states::{Comparison, SuppliedState},
@@ -46,8 +50,11 @@ pub struct Room {
     in_flight: Arc<InFlight>,
     waiting_sends: Claims<OwnedUserId>,
     policy_client: SharedPolicyClient,
-    senders: SendersTurns,
+    /// Keeps a user from building an event while their last one waits for the policy server's
+    /// signature. Otherwise the second would not descend from the first.
+    senders: Arc<Turns<OwnedUserId>>,
     lag: Lag,
+    opened: Arc<Mutex<Option<Instant>>>,
     /// See [`Self::dated`].
     date: Option<MilliSecondsSinceUnixEpoch>,
     /// See [`Self::provided`].
@@ -56,11 +63,11 @@ pub struct Room {
 
 impl Room {
     pub(crate) fn start(
-        engine: Engine,
+        engine: Box<Engine>,
         news: Arc<Notifier>,
         policy_client: SharedPolicyClient,
     ) -> Self {
-        let cache = Arc::new(engine.cache().clone());
+        let cache = Arc::new(engine.base.cache().clone());
         let lag = Lag::default();
         let (writer, status) = Writer::spawn(engine, news, lag.clone());
         Self {
@@ -71,8 +78,9 @@ impl Room {
             waiting_sends: Claims::new(users::WAITING_SENDS),
             send_gate: watch::Sender::default(),
             policy_client,
-            senders: SendersTurns::default(),
+            senders: Turns::new(1).into(),
             lag,
+            opened: Arc::default(),
             date: None,
             condition: None,
         }
@@ -80,6 +88,10 @@ impl Room {
 
     pub fn id(&self) -> &RoomId {
         &self.cache.id
+    }
+
+    pub fn number(&self) -> RoomNumber {
+        self.cache.number
     }
 
     pub fn version(&self) -> RoomVersion {
@@ -96,6 +108,15 @@ impl Room {
 
     pub fn lag(&self) -> &Lag {
         &self.lag
+    }
+
+    /// One of our users has the room open, so its resync goes before those of other rooms.
+    pub fn note_opened(&self) {
+        *self.opened.lock() = Some(Instant::now());
+    }
+
+    pub fn last_opened(&self) -> Option<Instant> {
+        *self.opened.lock()
     }
 
     pub fn status(&self) -> Status {
@@ -130,12 +151,17 @@ impl Room {
     /// Waits until the status accounts for the room's commits up to `position`. It is published a moment
     /// after each, and a view from before then withholds what it cannot judge.
     pub async fn published(&self, position: StreamPosition) -> Result<()> {
-        if self.writer.published_until(&self.cache.store) < position
+        if !self.has_published(position)
             && let Some(mark) = self.read(move |view| view.mark(position)).await?
         {
             self.until(|status| status.log_end >= mark.log_end).await;
         }
         Ok(())
+    }
+
+    /// Whether [`Self::published`] would surely not wait.
+    pub fn has_published(&self, position: StreamPosition) -> bool {
+        self.writer.published_until(&self.cache.store) >= position
     }
 
     /// A view for a thread that may block.

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use ruma::{
     CanonicalJsonObject, EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId,
     OwnedServerName, OwnedUserId, RoomId, ServerName, UserId, events::AnyStrippedStateEvent,
@@ -16,9 +16,10 @@ use wade_store::{
     Batch, Store,
     rooms::{MembershipRecord, Outside, RoomNumber, RoomRecord},
 };
+use wade_tasks::Turns;
 
 use crate::{
-    Disclosed, Error, PolicyClient, Result, Room, RoomLocks, blocking,
+    Disclosed, Error, PolicyClient, Result, Room, blocking,
     cache::{Caches, ReadCache},
     dating,
     engine::{Engine, create_event},
@@ -40,21 +41,21 @@ struct Shared {
     /// More than one for an ID only if a resident lied about the version.
     by_id: RwLock<HashMap<OwnedRoomId, Vec<Room>>>,
     by_number: RwLock<HashMap<RoomNumber, Room>>,
-    /// Locked while a room is added, so that two never take one number or one ID.
-    adding: parking_lot::Mutex<Roster>,
+    /// Rooms that are created share it, and so their commit. Whoever has it alone finds none half added.
+    adding: RwLock<()>,
+    roster: Mutex<Roster>,
     /// Held from reading a membership to replacing it from outside the graph.
-    outside: RoomLocks,
+    outside: Turns<OwnedRoomId>,
     /// The joins that the ledger has and the database has lost, until a peer has said whether they count.
     lost_joins: RwLock<HashSet<(OwnedRoomId, OwnedUserId)>>,
 }
 
-/// Whether every room on the disk is running.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Roster {
-    #[default]
-    Complete,
+/// What keeps two rooms from taking one number or one ID.
+#[derive(Default)]
+struct Roster {
+    being_created: HashMap<RoomNumber, OwnedRoomId>,
     /// A room's first commit failed, and may be on the disk all the same.
-    InDoubt,
+    is_in_doubt: bool,
 }
 
 impl Rooms {
@@ -68,8 +69,9 @@ impl Rooms {
             policy_client: Arc::default(),
             by_id: RwLock::default(),
             by_number: RwLock::default(),
-            adding: parking_lot::Mutex::default(),
-            outside: RoomLocks::default(),
+            adding: RwLock::default(),
+            roster: Mutex::default(),
+            outside: Turns::new(1),
             lost_joins: RwLock::default(),
         }));
         // A full disk must not keep the server from starting.
@@ -121,8 +123,14 @@ impl Rooms {
         &self.0.caches.disk_shares
     }
 
-    /// Refuses a room that an admin has blocked. Ask before a join or a knock through another server.
-    pub async fn check_not_blocked(&self, id: &RoomId) -> Result<()> {
+    /// From now on, no user on the `list` gets into a room through this server, and nobody into a room on it.
+    pub fn keep_out(&self, list: wade_blocklist::Blocklist) {
+        self.0.caches.blocklist.get_or_init(|| list);
+    }
+
+    /// Refuses a room or a user that the operator keeps out. Ask before a join or a knock through another server.
+    pub async fn check_not_blocked(&self, id: &RoomId, user: &UserId) -> Result<()> {
+        blocking::check_bans(&self.0.caches, id, user, Some(Membership::Join))?;
         blocking::check(&self.0.store, id, Some(Membership::Join)).await
     }
 
@@ -227,24 +235,43 @@ impl Rooms {
         record: impl FnOnce(&RoomId, &mut Batch) + Send + 'static,
     ) -> Result<Room> {
         self.blocking(move |rooms| {
-            let mut roster = rooms.adding.lock();
-            rooms.settle(&mut roster)?;
+            let (adding, mut roster) = loop {
+                let held = (rooms.adding.read(), rooms.roster.lock());
+                if !held.1.is_in_doubt {
+                    break held;
+                }
+                drop(held);
+                drop(rooms.settle()?);
+            };
             let mut now = MilliSecondsSinceUnixEpoch::now();
             // From version 12, equal create events within a millisecond would be one room.
             let create = loop {
                 let create =
                     create_event(version, &creator, content.clone(), now, &rooms.identity)?;
-                if !rooms.by_id.read().contains_key(create.room_id()) {
+                let is_being_created =
+                    roster.being_created.values().any(|it| it == create.room_id());
+                if !is_being_created && !rooms.by_id.read().contains_key(create.room_id()) {
                     break create;
                 }
                 now.0 += ruma::uint!(1);
             };
-            let mut engine = rooms.add(create.room_id(), version)?;
-            rooms.caches.disk_shares.users.charge(&creator, create.size());
-            drafts.iter().for_each(|draft| rooms.caches.charge_disk_for(draft));
-            record(create.room_id(), engine.batch());
-            engine.found(create, &drafts, now)?;
-            rooms.commit_and_start(engine, &mut roster)
+            let mut number = rooms.store.unused_room_number()?;
+            while roster.being_created.contains_key(&number) {
+                number.0 += 1;
+            }
+            roster.being_created.insert(number, create.room_id().to_owned());
+            drop(roster);
+
+            let room = rooms.add(number, create.room_id(), version).and_then(|mut engine| {
+                rooms.caches.disk_shares.users.charge(&creator, create.size());
+                drafts.iter().for_each(|draft| rooms.caches.charge_disk_for(draft));
+                record(create.room_id(), engine.batch());
+                engine.found(create, &drafts, now)?;
+                rooms.commit_and_start(engine)
+            });
+            rooms.roster.lock().being_created.remove(&number);
+            drop(adding);
+            room.inspect_err(|_| rooms.settle_if_possible())
         })
         .await
     }
@@ -258,13 +285,15 @@ impl Rooms {
         }
         let id = id.to_owned();
         self.blocking(move |rooms| {
-            let mut roster = rooms.adding.lock();
-            rooms.settle(&mut roster)?;
+            let adding = rooms.settle()?;
             let attempts = rooms.by_id.read().get(&id).cloned().unwrap_or_default();
             if let Some(room) = attempts.into_iter().find(|room| room.version() == version) {
                 return Ok(room);
             }
-            rooms.commit_and_start(rooms.add(&id, version)?, &mut roster)
+            let engine = rooms.add(rooms.store.unused_room_number()?, &id, version)?;
+            let room = rooms.commit_and_start(engine);
+            drop(adding);
+            room.inspect_err(|_| rooms.settle_if_possible())
         })
         .await
     }
@@ -317,7 +346,8 @@ impl Rooms {
             return Err(Error::invalid("that is not an invite, knock or leave of a user here"));
         };
         blocking::check(&self.0.store, pdu.room_id(), Some(membership)).await?;
-        let _turn = self.0.outside.take(pdu.room_id()).await;
+        blocking::check_bans(&self.0.caches, pdu.room_id(), pdu.sender(), Some(membership))?;
+        let _turn = self.0.outside.take(pdu.room_id().to_owned()).await;
         let (who, room) = (user.to_owned(), pdu.room_id().to_owned());
         let earlier = self.0.store.read(move |store| store.membership(&who, &room)).await?;
         if !may_replace(earlier.as_ref()) {
@@ -446,7 +476,7 @@ impl Shared {
         records.retain(|record| !self.by_number.read().contains_key(&record.number));
         let engines =
             self.store.map_in_parallel(records, |RoomRecord { number, id, version }| {
-                Engine::load(self.cache(number, id, version), self.identity.clone())
+                Engine::load(self.cache(number, id, version), self.identity.clone()).map(Box::new)
             })?;
         for engine in engines {
             self.start(engine);
@@ -454,22 +484,27 @@ impl Shared {
         Ok(())
     }
 
-    fn settle(&self, roster: &mut Roster) -> Result<()> {
-        if *roster == Roster::InDoubt {
+    /// Every room on the disk is running, and no other is added, for as long as the guard is held.
+    fn settle(&self) -> Result<RwLockWriteGuard<'_, ()>> {
+        let alone = self.adding.write();
+        if self.roster.lock().is_in_doubt {
             self.store.commit_blocking(Batch::default())?;
             self.load_the_rest()?;
-            *roster = Roster::Complete;
+            self.roster.lock().is_in_doubt = false;
         }
-        Ok(())
+        Ok(alone)
     }
 
-    fn commit_and_start(&self, mut engine: Engine, roster: &mut Roster) -> Result<Room> {
-        engine.commit().inspect_err(|_| {
-            *roster = Roster::InDoubt;
-            // If this fails too, the next room that is added tries again.
-            self.settle(roster).ok();
-        })?;
-        Ok(self.start(engine))
+    /// If this fails too, the next room that is added tries again.
+    fn settle_if_possible(&self) {
+        if self.roster.lock().is_in_doubt {
+            drop(self.settle());
+        }
+    }
+
+    fn commit_and_start(&self, mut engine: Engine) -> Result<Room> {
+        engine.commit().inspect_err(|_| self.roster.lock().is_in_doubt = true)?;
+        Ok(self.start(engine.into()))
     }
 
     fn cache(&self, number: RoomNumber, id: OwnedRoomId, version: RoomVersion) -> ReadCache {
@@ -483,14 +518,14 @@ impl Shared {
         }
     }
 
-    fn add(&self, id: &RoomId, version: RoomVersion) -> Result<Engine> {
-        let cache = self.cache(self.store.unused_room_number()?, id.to_owned(), version);
+    fn add(&self, number: RoomNumber, id: &RoomId, version: RoomVersion) -> Result<Engine> {
+        let cache = self.cache(number, id.to_owned(), version);
         let mut engine = Engine::load(cache, self.identity.clone())?;
         engine.register();
         Ok(engine)
     }
 
-    fn start(&self, engine: Engine) -> Room {
+    fn start(&self, engine: Box<Engine>) -> Room {
         let room = Room::start(engine, self.news.clone(), self.policy_client.clone());
         self.by_number.write().insert(room.cache().number, room.clone());
         self.by_id.write().entry(room.id().to_owned()).or_default().push(room.clone());

@@ -82,7 +82,7 @@ pub struct Status {
 
     /// Events to fetch and give to [`crate::Room::receive`].
     pub missing: imbl::OrdMap<OwnedEventId, MissingEvent>,
-    /// Events before which a peer must [supply](crate::Room::supply_state) the state, each with the
+    /// Events before which a peer must [supply](crate::Room::supply_states) the state, each with the
     /// server that it came from.
     pub boundary_events: imbl::OrdMap<OwnedEventId, OwnedServerName>,
     /// The pending events that have waited for minutes while peers answered, so that what they lack seems lost.
@@ -245,6 +245,8 @@ pub struct MissingEvent {
     pub needed_as: NeededAs,
     /// One of the events that cite it.
     pub cited_by: OwnedEventId,
+    /// That of `cited_by`.
+    pub depth: u64,
     /// The server that gave us `cited_by`, which ought to have it.
     pub origin: OwnedServerName,
     /// The server that made `cited_by`, which did have it. We may not know that it is in the room.

@@ -21,7 +21,7 @@ use tokio::{
 };
 use wade_graph::Identity;
 use wade_store::Batch;
-use wade_tasks::{spawn, spawn_worker};
+use wade_tasks::{blocking, spawn, spawn_worker};
 
 use self::queue::{Arrivals, Job, Queued};
 pub(crate) use self::queue::{Queue, Urgency};
@@ -44,8 +44,9 @@ fn lasting(time: Duration) -> impl Fn() -> bool {
     move || Instant::now() < end
 }
 
-/// The engine between two turns, and when it needs the next even if no job comes.
-type Idle = (Engine, Option<Instant>);
+/// The engine between two turns, and when it needs the next even if no job comes. Without the box, each
+/// room's task would have space for several engines.
+type Idle = (Box<Engine>, Option<Instant>);
 
 pub(crate) struct Writer {
     cache: ReadCache,
@@ -64,14 +65,14 @@ pub(crate) struct Writer {
 
 impl Writer {
     pub(crate) fn spawn(
-        engine: Engine,
+        engine: Box<Engine>,
         news: Arc<Notifier>,
         lag: Lag,
     ) -> (Queue, watch::Receiver<Status>) {
         let (queue, arrivals) = Queue::new();
         let (status, watcher) = watch::channel(engine.status());
         let writer = Self {
-            cache: engine.cache().clone(),
+            cache: engine.base.cache().clone(),
             identity: engine.identity().clone(),
             news,
             status,
@@ -79,14 +80,14 @@ impl Writer {
             favoured: queue.favoured.clone(),
             last_turn: Mutex::default(),
             lag,
-            faults: engine.faults.clone(),
+            faults: engine.base.agenda.faults.clone(),
             jobs: queue.jobs.downgrade(),
         };
         spawn_worker("room writer", Arc::new(writer).run(engine, arrivals));
         (queue, watcher)
     }
 
-    async fn run(self: Arc<Self>, engine: Engine, mut arrivals: Arrivals) {
+    async fn run(self: Arc<Self>, engine: Box<Engine>, mut arrivals: Arrivals) {
         let (mut engine, mut due) = (Some(engine), None);
         while !arrivals.have_ended() {
             let group = match &engine {
@@ -94,7 +95,7 @@ impl Writer {
                 _ => arrivals.those_waiting(),
             };
             let writer = self.clone();
-            let turn = tokio::task::spawn_blocking(move || writer.turn(engine, group));
+            let turn = blocking(move || writer.turn(engine, group));
             (engine, due) =
                 turn.await.ok().flatten().map_or((None, None), |(it, due)| (Some(it), due));
             if engine.is_none() {
@@ -104,7 +105,7 @@ impl Writer {
     }
 
     /// After any failure the engine is thrown away, and the next turn loads what is on disk.
-    fn turn(&self, engine: Option<Engine>, mut group: Vec<Box<dyn Job>>) -> Option<Idle> {
+    fn turn(&self, engine: Option<Box<Engine>>, mut group: Vec<Box<dyn Job>>) -> Option<Idle> {
         let outcome = self.commit(engine, &mut group);
         tracing::debug!(room = %self.cache.id, "the turn is over");
         let committed = outcome.as_ref().map(drop).map_err(Error::clone);
@@ -112,9 +113,9 @@ impl Writer {
         outcome.inspect_err(|error| tracing::error!(room = %self.cache.id, "{error}")).ok()
     }
 
-    fn commit(&self, engine: Option<Engine>, group: &mut [Box<dyn Job>]) -> Result<Idle> {
-        let mut engine = engine.map_or_else(|| self.reload(), Ok)?;
-        engine.expect_more_of_any_fork(self.lag.is_taking_a_backlog(Instant::now()));
+    fn commit(&self, engine: Option<Box<Engine>>, group: &mut [Box<dyn Job>]) -> Result<Idle> {
+        let mut engine = engine.map_or_else(|| self.reload().map(Box::new), Ok)?;
+        engine.base.expect_more_of_any_fork(self.lag.is_taking_a_backlog(Instant::now()));
         group.iter_mut().filter(|job| job.goes_first()).try_for_each(|job| job.run(&mut engine))?;
         // It must gain on the events that are added behind it, so it has as much time as they had.
         let (has_time, may_go_on) = (lasting(SLICE.max(*self.last_turn.lock())), self.share());
@@ -125,13 +126,13 @@ impl Writer {
             .filter(|job| !job.goes_first())
             .try_for_each(|job| job.run(&mut engine))?;
         engine.advance_within(lasting(SLICE), self.share())?;
-        engine.pass_nothing_before(self.lag.lasts_until());
-        engine.show_overdue_messages(Instant::now())?;
+        engine.timeline().pass_nothing_before(self.lag.lasts_until());
+        engine.timeline().show_overdue_messages(Instant::now())?;
         engine.leave_again(MilliSecondsSinceUnixEpoch::now())?;
         self.is_status_behind.store(true, Ordering::SeqCst);
         engine.commit()?;
         *self.last_turn.lock() = began.elapsed();
-        engine.fit_caches_to_pending();
+        engine.base.fit_caches_to_pending();
 
         let mut before = engine.status();
         self.status.send_modify(|status| {
@@ -140,7 +141,7 @@ impl Writer {
         });
         self.news.report(&self.cache.id, Some(&before), &self.status.borrow());
         let now = Instant::now();
-        engine.merges_to_start(now).into_iter().for_each(|merge| self.start(merge));
+        engine.heads().merges_to_start(now).into_iter().for_each(|merge| self.start(merge));
         let due = engine.next_due(now);
         Ok((engine, due))
     }
@@ -155,7 +156,7 @@ impl Writer {
     /// one has succeeded.
     fn reload(&self) -> Result<Engine> {
         let mut engine = Engine::load(self.cache.clone(), self.identity.clone())?;
-        engine.faults = self.faults.clone();
+        engine.base.agenda.faults = self.faults.clone();
         let (store, position) = (&self.cache.store, engine.status().position);
         if position > self.status.borrow().position {
             store.commit_blocking(Batch::default())?;

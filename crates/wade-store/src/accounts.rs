@@ -3,7 +3,13 @@
 use ruma::{OwnedMxcUri, OwnedServerName, OwnedUserId, ServerName, UserId};
 use serde::Serialize;
 
-use crate::{Batch, Result, Store, devices::TokenHash, ledger_entry::Entry, value::params};
+use crate::{
+    Batch, Result, Store,
+    change_index::Kind,
+    devices::TokenHash,
+    ledger_entry::Entry,
+    value::{Row, params},
+};
 
 /// The sender of server notices, whose name nobody may take.
 pub const NOTICES_LOCALPART: &str = "_server";
@@ -60,11 +66,23 @@ impl Store {
         Ok(row.map(|(displayname, url)| Profile { displayname, avatar_url: url.map(Into::into) }))
     }
 
-    pub fn display_names(&self) -> Result<Vec<(OwnedUserId, String)>> {
-        self.rows(
-            "SELECT user_id, displayname FROM accounts WHERE displayname IS NOT NULL",
-            params![],
-        )
+    /// Each account's display name, and whether it is neither deactivated nor locked.
+    pub fn all_listings(&self) -> Result<Vec<(OwnedUserId, Option<String>, bool)>> {
+        let sql =
+            "SELECT user_id, displayname, (1 - is_deactivated) * (1 - is_locked) FROM accounts";
+        self.rows(sql, params![])
+    }
+
+    /// The same for some `users`.
+    pub fn listings(
+        &self,
+        users: &[OwnedUserId],
+    ) -> Result<Vec<(OwnedUserId, Option<String>, bool)>> {
+        let sql =
+            "SELECT user_id, displayname, (1 - is_deactivated) * (1 - is_locked) FROM accounts
+                   WHERE user_id = ?1";
+        let each = Vec::from_iter(users.iter().map(|user| params![&**user]));
+        self.database.query_each(sql, &each)?.into_iter().map(Row::read).collect()
     }
 
     pub fn account(&self, user: &UserId) -> Result<Option<Account>> {
@@ -166,6 +184,7 @@ impl Batch {
     /// The batch ends in a conflict if the user ID is taken.
     pub fn add_account(&mut self, user: &UserId, account: Account, displayname: &str) {
         self.entries.push(Entry::Created(user.to_owned()));
+        self.touch(user, Kind::Listing);
         let Account { password_hash, is_admin, is_deactivated } = account;
         let params = params![user, password_hash, displayname, is_admin, is_deactivated];
         let sql =
@@ -188,6 +207,7 @@ impl Batch {
 
     pub fn set_locked(&mut self, user: &UserId, is_locked: bool) {
         self.entries.push(Entry::Locked(user.to_owned(), is_locked));
+        self.touch(user, Kind::Listing);
         self.push(
             "UPDATE accounts SET is_locked = ?2 WHERE user_id = ?1",
             params![user, is_locked],
@@ -215,6 +235,7 @@ impl Batch {
 
     pub fn reactivate_account(&mut self, user: &UserId) {
         self.entries.push(Entry::Reactivated(user.to_owned()));
+        self.touch(user, Kind::Listing);
         self.push("UPDATE accounts SET is_deactivated = 0 WHERE user_id = ?1", params![user]);
     }
 
@@ -242,6 +263,7 @@ impl Batch {
     /// Also removes the user's profile, and what they have stored for their own use.
     pub fn deactivate_account(&mut self, user: &UserId) {
         self.entries.push(Entry::Deactivated(user.to_owned()));
+        self.touch(user, Kind::Listing);
         self.entries.push(Entry::PasswordHash(user.to_owned(), None));
         for sql in [
             "UPDATE accounts SET is_deactivated = 1, is_admin = 0, password_hash = NULL,
@@ -266,6 +288,7 @@ impl Batch {
     pub fn change_profile(&mut self, user: &UserId, change: ProfileChange) {
         let (sql, value) = match change {
             ProfileChange::Displayname(name) => {
+                self.touch(user, Kind::Listing);
                 ("UPDATE accounts SET displayname = ?2 WHERE user_id = ?1", name)
             }
             ProfileChange::AvatarUrl(url) => {

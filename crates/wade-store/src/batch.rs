@@ -28,8 +28,14 @@ pub struct Batch {
 #[derive(Debug)]
 struct Statement {
     sql: &'static str,
-    params: Vec<Value>,
+    params: Params,
     wants_position: bool,
+}
+
+#[derive(Debug)]
+enum Params {
+    Once(Vec<Value>),
+    Each(Vec<Vec<Value>>),
 }
 
 impl Batch {
@@ -48,13 +54,33 @@ impl Batch {
     }
 
     pub(crate) fn push(&mut self, sql: &'static str, params: Vec<Value>) {
-        self.statements.push(Statement { sql, params, wants_position: false });
+        self.statements.push(Statement {
+            sql,
+            params: Params::Once(params),
+            wants_position: false,
+        });
     }
 
     /// Adds a statement whose last parameter, after `params`, is the batch's stream position.
     /// That is only known at the commit, because it must follow the order of commits.
     pub(crate) fn push_at_position(&mut self, sql: &'static str, params: Vec<Value>) {
-        self.statements.push(Statement { sql, params, wants_position: true });
+        self.statements.push(Statement { sql, params: Params::Once(params), wants_position: true });
+    }
+
+    /// Adds a statement for [each](Transaction::execute_each) of `rows`.
+    pub(crate) fn push_each(&mut self, sql: &'static str, rows: Vec<Vec<Value>>) {
+        self.push_rows(sql, rows, false);
+    }
+
+    /// The same, with the batch's stream position at the end of each row.
+    pub(crate) fn push_each_at_position(&mut self, sql: &'static str, rows: Vec<Vec<Value>>) {
+        self.push_rows(sql, rows, true);
+    }
+
+    fn push_rows(&mut self, sql: &'static str, rows: Vec<Vec<Value>>, wants_position: bool) {
+        if !rows.is_empty() {
+            self.statements.push(Statement { sql, params: Params::Each(rows), wants_position });
+        }
     }
 
     /// The changes that remain to be written once its statements have run.
@@ -110,9 +136,14 @@ fn run_all_or_none(
 
 impl Statement {
     fn run(&self, position: StreamPosition, to: &mut dyn Transaction) -> Result<()> {
-        match self.wants_position {
-            true => to.execute(self.sql, &[&self.params[..], &[position.into()]].concat()),
-            false => to.execute(self.sql, &self.params),
+        let placed = |params: &Vec<Value>| [&params[..], &[position.into()]].concat();
+        match (&self.params, self.wants_position) {
+            (Params::Once(params), true) => to.execute(self.sql, &placed(params)),
+            (Params::Once(params), false) => to.execute(self.sql, params),
+            (Params::Each(rows), true) => {
+                to.execute_each(self.sql, &Vec::from_iter(rows.iter().map(placed)))
+            }
+            (Params::Each(rows), false) => to.execute_each(self.sql, rows),
         }
     }
 }

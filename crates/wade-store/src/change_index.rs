@@ -63,6 +63,8 @@ pub enum Kind {
     OneTimeKeys,
     /// A user's pushers.
     Pushers,
+    /// A user's display name, or whether their account is in use.
+    Listing,
     /// Who is typing in a room. This is only in memory.
     Typing,
     /// The presence of a user, or of some member of a room. This is only in memory.
@@ -81,6 +83,7 @@ impl Kind {
         Self::ToDevice,
         Self::OneTimeKeys,
         Self::Pushers,
+        Self::Listing,
     ];
     const IN_MEMORY: &[Self] = &[Self::Typing, Self::Presence, Self::Counts];
     const COUNT: usize = Self::DURABLE.len() + Self::IN_MEMORY.len();

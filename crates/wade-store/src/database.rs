@@ -63,9 +63,9 @@ pub trait Transaction {
     /// call, or from the commit.
     fn execute(&mut self, sql: &'static str, params: &[Value]) -> Result<()>;
 
-    /// Runs `INSERT ... VALUES (...)` for each list of parameters, which a backend may make cheaper.
-    /// No two of the rows may have the same key.
-    fn insert_each(&mut self, sql: &'static str, each: &[Vec<Value>]) -> Result<()> {
+    /// Runs a statement that has all its parameters in one `VALUES (...)`, for each list of them. A backend
+    /// may run several rows together, so none may depend on what another writes, or have the same key.
+    fn execute_each(&mut self, sql: &'static str, each: &[Vec<Value>]) -> Result<()> {
         each.iter().try_for_each(|params| self.execute(sql, params))
     }
 

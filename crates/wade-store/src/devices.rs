@@ -1,5 +1,7 @@
 //! Our users' devices, each of which exists for as long as it is logged in.
 
+use std::collections::BTreeMap;
+
 use ruma::{DeviceId, OwnedDeviceId, OwnedUserId, UserId};
 
 use crate::{
@@ -100,6 +102,19 @@ impl Store {
                    FROM devices JOIN accounts USING (user_id)
                    WHERE user_id = ?1 ORDER BY last_seen DESC";
         Ok(self.rows(sql, params![user])?.into_iter().map(device).collect())
+    }
+
+    /// All the devices of `users`. One who has none is left out.
+    pub fn device_ids<'u>(
+        &self,
+        users: impl IntoIterator<Item = &'u UserId>,
+    ) -> Result<BTreeMap<OwnedUserId, Vec<OwnedDeviceId>>> {
+        let sql = "SELECT user_id, device_id FROM devices WHERE user_id = ?1";
+        let mut ids = BTreeMap::<_, Vec<_>>::new();
+        for (user, device) in self.rows_of_each(sql, users.into_iter().map(|it| params![it]))? {
+            ids.entry(user).or_default().push(device);
+        }
+        Ok(ids)
     }
 
     /// The user's device that was seen longest ago, of those that have no keys and no messages.

@@ -14,6 +14,11 @@ impl Store {
         self.value(sql, params![provider, subject])
     }
 
+    /// Each provider of `user`, with their subject there.
+    pub fn external_ids_of(&self, user: &UserId) -> Result<Vec<(String, String)>> {
+        self.rows("SELECT provider, subject FROM external_ids WHERE user_id = ?1", params![user])
+    }
+
     /// The IDs of the providers through which `user` can log in.
     pub fn providers_of(&self, user: &UserId) -> Result<Vec<String>> {
         self.values("SELECT provider FROM external_ids WHERE user_id = ?1", params![user])

@@ -58,7 +58,7 @@ impl ReadQueue {
 
     /// Each read is a task of its own, so that other blocking work has its turn between them.
     fn start(self: Arc<Self>, read: Read) {
-        tokio::task::spawn_blocking(move || {
+        wade_tasks::start_blocking(move || {
             read();
             if let Some(next) = self.next() {
                 self.start(next);

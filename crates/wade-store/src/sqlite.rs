@@ -202,7 +202,7 @@ impl Transaction for rusqlite::Transaction<'_> {
         Ok(())
     }
 
-    fn insert_each(&mut self, sql: &'static str, each: &[Vec<Value>]) -> Result<()> {
+    fn execute_each(&mut self, sql: &'static str, each: &[Vec<Value>]) -> Result<()> {
         let mut statement = self.prepare_cached(sql)?;
         Ok(each
             .iter()

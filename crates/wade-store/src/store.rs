@@ -145,7 +145,7 @@ impl Store {
         let (outcome, is_first) = self.committer.enqueue(batch);
         if is_first {
             let (committer, limits) = (self.committer.clone(), self.limits);
-            tokio::task::spawn_blocking(move || committer.flush(limits));
+            wade_tasks::start_blocking(move || committer.flush(limits));
         }
         outcome.await.map_err(stopped)?
     }
@@ -213,6 +213,15 @@ impl Store {
 
     pub(crate) fn rows<R: Row>(&self, sql: &'static str, params: Vec<Value>) -> Result<Vec<R>> {
         self.database.query(sql, &params)?.into_iter().map(R::read).collect()
+    }
+
+    /// The rows for each list of parameters in turn, in one round trip.
+    pub(crate) fn rows_of_each<R: Row>(
+        &self,
+        sql: &'static str,
+        each: impl IntoIterator<Item = Vec<Value>>,
+    ) -> Result<Vec<R>> {
+        self.database.query_each(sql, &Vec::from_iter(each))?.into_iter().map(R::read).collect()
     }
 
     /// The first row, if there is one.

@@ -4,12 +4,12 @@
 //! which they became ready, so each step of the join itself would wait behind all of those. The
 //! kernel instead runs a thread that has slept ahead of one that is busy (journal/the-joins-round-trips.md).
 
-use std::{num::NonZero, sync::LazyLock, thread};
+use std::{future::poll_fn, num::NonZero, sync::LazyLock, task::Poll, thread};
 
 use tokio::{
     runtime::{self, Runtime},
     sync::Semaphore,
-    task::JoinSet,
+    task::{self, JoinSet},
 };
 
 use crate::spawn::{Boxed, joined};
@@ -27,6 +27,9 @@ pub enum Side {
 }
 
 const MAX_THREADS: usize = 4;
+
+/// Turns at a first step on those threads.
+static BEGINNING: [Semaphore; 2] = [const { Semaphore::const_new(MAX_THREADS) }; 2];
 
 /// For each [`Side`], since a newcomer also calls more servers at once than there are places. They only run
 /// tasks, whose sockets stay with the runtime that opened them.
@@ -55,13 +58,31 @@ async fn run<T: Send + 'static>(side: Side, handshake: Boxed<T>) -> T {
         return handshake.await;
     }
     let mut task = JoinSet::new();
-    task.spawn_on(handshake, THREADS[side as usize].handle());
+    task.spawn_on(after_those_begun(side, handshake), THREADS[side as usize].handle());
     joined(async { task.join_next().await.expect("it has a task") }).await
+}
+
+/// Takes its first step, which is the costly one, when no handshake that has begun is ready for its next.
+/// If all began before any ended, all would end with the last.
+async fn after_those_begun<T>(side: Side, mut handshake: Boxed<T>) -> T {
+    let turn = BEGINNING[side as usize].acquire().await;
+    task::yield_now().await;
+    let first_step = poll_fn(|context| Poll::Ready(handshake.as_mut().poll(context))).await;
+    drop(turn);
+    match first_step {
+        Poll::Ready(outcome) => outcome,
+        Poll::Pending => handshake.await,
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use tokio::sync::Barrier;
+    use std::sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    };
+
+    use tokio::sync::{Barrier, Notify};
 
     use super::*;
 
@@ -89,5 +110,25 @@ mod tests {
         moved.retain(|&(_, id)| id != thread::current().id());
         assert_eq!(moved.len(), 100 - 2 * 12);
         assert!(moved.iter().all(|&(side, id)| !moved.contains(&(1 - side, id))));
+    }
+
+    #[tokio::test]
+    async fn a_handshake_that_has_begun_does_not_wait_for_a_whole_crowd_to_begin() {
+        let (begun, answered) = (Arc::new(AtomicUsize::new(0)), Arc::new(Notify::new()));
+        let handshake = |number| {
+            let (begun, answered) = (begun.clone(), answered.clone());
+            let steps = async move {
+                match begun.fetch_add(1, Relaxed) {
+                    0 => answered.notified().await,
+                    1 => answered.notify_one(),
+                    _ => {}
+                }
+                (number, begun.load(Relaxed))
+            };
+            after_those_begun(Side::Server, Box::pin(steps))
+        };
+        let ended = JoinSet::from_iter((0..1000).map(handshake)).join_all().await;
+        let (_, begun_by_then) = ended.into_iter().min().unwrap();
+        assert!(begun_by_then < 100, "{begun_by_then}");
     }
 }

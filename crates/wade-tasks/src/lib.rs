@@ -13,13 +13,17 @@
 //! This crate never knows what a task does.
 
 mod backoff;
+mod blocking;
+mod giving_way;
 mod handshakes;
 mod spawn;
 mod turns;
 
 pub use self::{
     backoff::Backoff,
+    blocking::{blocking, keep_threads, start_blocking},
+    giving_way::{Queue, give_way, is_giving_way, may_give_way},
     handshakes::{Side, shake_hands},
-    spawn::{blocking, failed_service, joined, spawn, spawn_service, spawn_worker},
+    spawn::{Unfinished, failed_service, joined, spawn, spawn_service, spawn_worker},
     turns::Turns,
 };

@@ -3,11 +3,11 @@
 //! Each boxes its work before tokio sees it. Otherwise tokio's task machinery is compiled again for
 //! each of a thousand callers (journal/what-a-delivery-costs.md).
 
-use std::{any::Any, future, panic, pin::Pin, thread};
+use std::{any::Any, fmt, future, panic, pin::Pin, thread};
 
 use tokio::{
     sync::SetOnce,
-    task::{self, JoinError, JoinHandle},
+    task::{JoinError, JoinHandle},
 };
 use tracing::Instrument;
 
@@ -19,15 +19,6 @@ static FAILED_SERVICE: SetOnce<&'static str> = SetOnce::const_new();
 pub fn spawn<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
     let work: Boxed<T> = Box::pin(work);
     tokio::spawn(work.in_current_span())
-}
-
-/// Runs `work` on a thread that may block. Once it has been polled it goes on if the caller is dropped.
-pub async fn blocking<T: Send + 'static>(
-    work: impl FnOnce() -> T + Send + 'static,
-) -> Result<T, JoinError> {
-    let work: Box<dyn FnOnce() -> Box<dyn Any + Send> + Send> = Box::new(|| Box::new(work()));
-    let result = task::spawn_blocking(work).await?;
-    Ok(*result.downcast().expect("it is what the work returned"))
 }
 
 /// Starts work that has a life of its own. The metric `wade_tasks` counts such tasks by name.
@@ -49,13 +40,35 @@ pub async fn failed_service() -> &'static str {
     FAILED_SERVICE.wait().await
 }
 
+/// Why some work has no result.
+#[derive(Debug)]
+pub enum Unfinished {
+    Panicked(Box<dyn Any + Send>),
+    /// It was aborted, or the runtime is shutting down.
+    Dropped,
+}
+
+impl From<JoinError> for Unfinished {
+    fn from(error: JoinError) -> Self {
+        error.try_into_panic().map_or(Self::Dropped, Self::Panicked)
+    }
+}
+
+impl fmt::Display for Unfinished {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Panicked(_) => "the work has panicked",
+            Self::Dropped => "the work was dropped",
+        })
+    }
+}
+
 /// The result of a task that nobody aborts.
-pub async fn joined<T>(task: impl Future<Output = Result<T, JoinError>>) -> T {
-    match task.await.map_err(JoinError::try_into_panic) {
+pub async fn joined<T>(task: impl Future<Output = Result<T, impl Into<Unfinished>>>) -> T {
+    match task.await.map_err(Into::into) {
         Ok(result) => result,
-        Err(Ok(cause)) => panic::resume_unwind(cause),
-        // The runtime is shutting down.
-        Err(Err(_)) => future::pending().await,
+        Err(Unfinished::Panicked(cause)) => panic::resume_unwind(cause),
+        Err(Unfinished::Dropped) => future::pending().await,
     }
 }
 

@@ -7,20 +7,22 @@ use std::{
 
 use anyhow::{Context, Result};
 use axum::Router;
-use wade_admin::{Activity, Monitor, Operator, Redactions};
+use tokio::sync::watch;
+use wade_admin::{Activity, BanLists, Monitor, Operator, Redactions};
 use wade_appservices::Appservices;
-use wade_client::{ClientApi, Registration, WebClients};
+use wade_client::{ClientApi, WebClients};
 use wade_federation::{Features, Federation};
 use wade_net::{Transport, Uplink, WebClient};
 use wade_store::Store;
 use wade_tasks::{Backoff, spawn};
 
 use crate::{
-    data_dir::{ADMIN_TOKEN_FILE, OPERATOR_TOKEN_FILE, PEPPER_FILE, REGISTRATION_TOKEN_FILE},
+    data_dir::{OPERATOR_TOKEN_FILE, PEPPER_FILE},
     home::Home,
     missing_ledger, owed_redactions,
+    reload::{Reloadable, registration},
     secrets::{new_token, parse_pepper},
-    settings::{self, RegistrationMode, Settings},
+    settings::{self, Settings},
     storage::Storage,
 };
 
@@ -30,12 +32,14 @@ pub(crate) struct Assembled {
     pub monitor: Arc<Monitor>,
     pub clock: wade_retention::Clock,
     pub uplink: Uplink,
+    pub reloadable: Reloadable,
 }
 
 /// Builds the client API and the federation API, and starts the work behind them.
 pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assembled> {
     let Home { identity, store, storage } = home;
     missing_ledger::take_precautions(home).await?;
+    let ban_lists = watch::Sender::new(settings.chosen_ban_lists());
     let settings::Federation { outgoing, conduct, .. } = settings.federation;
     let allowing = |allow_ips| wade_net::Settings { allow_ips, ..outgoing.clone() };
     let web = WebClients {
@@ -62,13 +66,15 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
     let rooms = home.open_rooms(&settings.media, Default::default()).await?;
     missing_ledger::warn_if_registration_is_closed(home)?;
     spawn(erase_purged_rooms(store.clone()));
+    let bans = BanLists::start(rooms.clone(), servers.clone(), ban_lists.subscribe()).await;
+    bans.with_context(|| storage.cannot_use())?;
     let features = Features::start(
         &identity.server_name,
         store,
         &rooms,
         &transport,
         settings.media,
-        appservices,
+        appservices.clone(),
     )
     .await;
     let features = features.with_context(|| storage.cannot_use())?;
@@ -95,6 +101,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
     let activity = Activity::default();
     let monitor = Arc::new(Monitor {
         server_name: identity.server_name.clone(),
+        version: crate::version::VERSION,
         data_dir: storage.folder.path().to_owned(),
         started: Instant::now(),
         store: store.clone(),
@@ -103,10 +110,14 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
         activity: activity.clone(),
     });
 
+    let registration = watch::Sender::new(registration(&settings.registration, storage)?);
     let client_settings = wade_client::Settings {
         server_name: settings.server_name,
-        servers,
+        servers: servers.clone(),
         has_public_directory: settings.has_public_directory,
+        finds_all_local_users: settings.finds_all_local_users,
+        support: settings.support,
+        min_password_length: settings.min_password_length.into(),
         first_rooms: settings.first_rooms,
         access_token_lifetime: settings.access_token_lifetime,
         turn: settings.turn,
@@ -115,11 +126,12 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
         passwords: settings.login.passwords,
         has_oauth: settings.login.has_oauth,
         single_sign_on: settings.login.single_sign_on,
-        registration: registration(&settings.registration, storage)?,
+        registration: registration.subscribe(),
         mailer: settings.mailer,
         shared_secret: settings.registration.shared_secret,
         password_pepper: password_pepper(storage)?,
         default_room_version: settings.default_room_version,
+        follows_upgrades: settings.follows_upgrades,
         partial_state_wait: settings.partial_state_wait,
         max_members_for_browsers: settings.max_members_for_browsers,
         presence: settings.presence,
@@ -143,6 +155,14 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
         features,
         web,
     );
+    let reloadable = Reloadable {
+        at_start: settings.written,
+        appservices,
+        ban_lists,
+        blocklist: servers,
+        registration,
+        sessions: sessions.clone(),
+    };
     let admin_services = wade_admin::Services {
         accounts,
         closing,
@@ -165,7 +185,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
     let client_api = wade_http::allow_browsers(wade_admin::router(admin_services, router));
     let [client_api, federation_api] =
         [client_api, federation.router()].map(|api| activity.observe(api));
-    Ok(Assembled { client_api, federation_api, monitor, clock, uplink })
+    Ok(Assembled { client_api, federation_api, monitor, clock, uplink, reloadable })
 }
 
 async fn erase_purged_rooms(store: Store) {
@@ -181,27 +201,4 @@ async fn erase_purged_rooms(store: Store) {
 fn password_pepper(storage: &Storage) -> Result<String> {
     let Some(file) = storage.secret_if_any(PEPPER_FILE)? else { return Ok(String::new()) };
     parse_pepper(&file).with_context(|| format!("{PEPPER_FILE} is not a JSON string"))
-}
-
-fn registration(settings: &settings::Registration, storage: &Storage) -> Result<Registration> {
-    let generated = |name| {
-        let token = storage.secret(name, new_token)?;
-        storage.share_secret(name, &token)?;
-        tracing::info!(
-            "to register, use the token in {}; the one in {ADMIN_TOKEN_FILE} makes one admin",
-            storage.folder.path().join(name).display()
-        );
-        anyhow::Ok(token)
-    };
-    Ok(match settings.mode {
-        RegistrationMode::Closed => Registration::Closed,
-        RegistrationMode::Open => Registration::Open,
-        RegistrationMode::Token => Registration::Token {
-            for_users: settings
-                .token
-                .clone()
-                .map_or_else(|| generated(REGISTRATION_TOKEN_FILE), Ok)?,
-            for_admin: storage.folder.secret(ADMIN_TOKEN_FILE, new_token)?,
-        },
-    })
 }

@@ -62,7 +62,7 @@ pub(crate) async fn sign_anyway(settings: &Settings, room: Option<OwnedRoomId>) 
     Ok(())
 }
 
-fn existing_storage(settings: &Settings) -> Result<Storage> {
+pub(crate) fn existing_storage(settings: &Settings) -> Result<Storage> {
     let storage = Storage::open(DataDir::open(&settings.data_dir)?, settings.postgres.as_ref())?;
     ensure!(
         storage.has_run()?,

@@ -4,38 +4,56 @@ use std::{
     fs::File,
     io::{self, BufRead, BufReader},
     path::Path,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, anyhow};
+use ruma::OwnedEventId;
+use wade_graph::Identity;
 use wade_index::Indexer;
-use wade_rooms::{Import, Imported, Rooms};
+use wade_rooms::{Import, Imported, Room, Rooms};
+use wade_store::Store;
 
 use crate::{data_dir::DataDir, home::Home, settings::Settings, storage::Storage};
 
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 
 pub(crate) async fn import(settings: Settings, path: &Path) -> Result<()> {
-    let mut events =
-        EventFile::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+    path.metadata().with_context(|| format!("cannot read {}", path.display()))?;
     let storage = Storage::open(DataDir::open(&settings.data_dir)?, settings.postgres.as_ref())?;
     let home = Home::open_stopped(storage, &settings.server_name).await?;
-
-    let unreadable = |error: io::Error| wade_rooms::Error::Invalid(error.to_string());
-    let outcome = tokio::task::block_in_place(|| {
-        let events = events.by_ref().map(|event| event.map_err(unreadable));
-        Import::run(home.store.clone(), home.identity.clone(), events)
-    });
-    let Imported { room_id, events, rejected, joined_members } =
-        outcome.map_err(|(_, error)| {
-            anyhow!("{}, line {}: {error}; nothing was imported", path.display(), events.line)
-        })?;
-    // Otherwise the server would spend its first moments on this.
+    let loaded = tokio::task::block_in_place(|| load_room(&home.store, &home.identity, path));
+    let Imported { room_id, events, rejected, joined_members, history } =
+        loaded.map_err(|error| anyhow!("{error:#}; nothing was imported"))?;
     let rooms = Rooms::open(home.store.clone(), home.identity.clone()).await?;
     let room = rooms.get(&room_id).context("the imported room is missing")?;
+    restore_history(&room, history).await?;
+    // Otherwise the server would spend its first moments on this.
     Indexer::new(home.store.clone()).finish(&room).await.context("cannot index the room")?;
     println!("Imported {room_id}: {events} events, {rejected} rejected, {joined_members} members");
     Ok(())
+}
+
+pub(crate) async fn restore_history(room: &Room, history: Vec<OwnedEventId>) -> Result<()> {
+    let left = room.restore_history(history).await.context("cannot restore the room's history")?;
+    if left > 0 {
+        println!(
+            "{}: {left} old events are shown only once another server has given them again",
+            room.id()
+        );
+    }
+    Ok(())
+}
+
+/// This blocks.
+pub(crate) fn load_room(store: &Store, identity: &Arc<Identity>, path: &Path) -> Result<Imported> {
+    let mut events =
+        EventFile::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let unreadable = |error: io::Error| wade_rooms::Error::Invalid(error.to_string());
+    let lines = events.by_ref().map(|event| event.map_err(unreadable));
+    let outcome = Import::run(store.clone(), identity.clone(), lines);
+    outcome.map_err(|(_, error)| anyhow!("{}, line {}: {error}", path.display(), events.line))
 }
 
 /// The lines of a file that are not blank. It logs how far it has come.
@@ -73,6 +91,7 @@ impl Iterator for EventFile {
         loop {
             let line = self.lines.next()?.inspect(|line| self.count(line));
             self.line += 1;
+            let line = line.map(|it| it.strip_prefix('\u{feff}').map(str::to_owned).unwrap_or(it));
             if !line.as_ref().is_ok_and(|line| line.trim().is_empty()) {
                 return Some(line);
             }

@@ -3,6 +3,7 @@
 //! It owns the settings, the data folder, the listeners and the wiring of the other crates. It
 //! never knows a rule of Matrix.
 
+mod admin_api;
 mod assembly;
 mod availability;
 mod backup;
@@ -13,6 +14,7 @@ mod disk;
 mod doctor;
 mod duration;
 mod embedded;
+mod export;
 mod health;
 mod home;
 mod https;
@@ -32,6 +34,7 @@ mod moderation;
 mod one_port;
 mod owed_redactions;
 mod process;
+mod reload;
 mod removals;
 mod rotate_key;
 mod secrets;
@@ -42,6 +45,7 @@ mod storage;
 mod text_file;
 mod tls;
 mod uploads;
+mod version;
 
 use std::{path::PathBuf, process::ExitCode, time::Duration};
 
@@ -53,7 +57,7 @@ use crate::{catching_up::Choices, settings::Settings};
 
 /// A Matrix homeserver that joins huge rooms in seconds.
 #[derive(Parser)]
-#[command(version = concat!(env!("CARGO_PKG_VERSION"), " (", env!("BUILT_FROM"), ")"))]
+#[command(version = version::VERSION)]
 struct Arguments {
     /// The settings file [default: ./wade.toml, or else /etc/wade/wade.toml]
     ///
@@ -83,10 +87,13 @@ enum Configured {
     Moderate(moderation::Command),
     /// Give a stopped server a new signing key, and retire the old one.
     RotateKey,
-    /// Load a room into a stopped server.
+    /// Write a room, a user or everything of a stopped server to plain files.
+    #[command(subcommand)]
+    Export(export::Export),
+    /// Load a room into a stopped server, or a whole server's export into an empty one.
     Import {
-        /// The room's signed events, one a line, each after its auth events.
-        #[arg(value_name = "ROOM.jsonl")]
+        /// The room's signed events, one a line, each after its auth events, or the export's folder.
+        #[arg(value_name = "ROOM.jsonl|FOLDER")]
         events: PathBuf,
     },
     /// Fill a new server from a stopped Synapse, which is left as it is.
@@ -136,10 +143,18 @@ fn run_with(settings: Settings, command: Configured) -> Result<()> {
     log::start(settings.log.clone(), settings.log_format);
     let runtime = process::runtime(settings.postgres.is_some())?;
     let outcome = match command {
-        Configured::Serve => runtime.block_on(serve::serve(settings)),
+        Configured::Serve => {
+            let _keeping =
+                wade_tasks::keep_threads(runtime.handle().clone(), process::usual_threads());
+            runtime.block_on(serve::serve(settings))
+        }
         Configured::Doctor(doctor) => runtime.block_on(doctor.run(&settings)),
         Configured::Moderate(command) => runtime.block_on(command.run(&settings)),
         Configured::RotateKey => runtime.block_on(rotate_key::rotate_key(&settings)),
+        Configured::Export(export) => runtime.block_on(export.run(&settings)),
+        Configured::Import { events } if events.is_dir() => {
+            runtime.block_on(export::import_server(&settings, &events))
+        }
         Configured::Import { events } => runtime.block_on(import::import(settings, &events)),
         Configured::ImportSynapse(import) => import.run(&settings, &runtime),
         Configured::Backup(backup) => backup::backup(&settings, backup),

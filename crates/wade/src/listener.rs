@@ -1,7 +1,14 @@
 //! Accepts connections and serves HTTP on them until the server stops.
 
 use std::{
-    convert::Infallible, io::ErrorKind, net::SocketAddr, os::fd::AsFd, pin::Pin, time::Duration,
+    convert::Infallible,
+    io::ErrorKind,
+    net::SocketAddr,
+    os::fd::AsFd,
+    pin::Pin,
+    sync::Arc,
+    task::{self, Poll},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -10,15 +17,16 @@ use axum::{
     body::Body,
     response::{IntoResponse, Response},
 };
-use futures_util::StreamExt;
+use futures_util::{FutureExt, StreamExt, future::OptionFuture};
 use http::{StatusCode, header::CONTENT_TYPE};
-use hyper::{body::Incoming, server::conn::http1, service::service_fn};
+use hyper::{body::Incoming, rt, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use ruma::api::error::ErrorCode;
 use tokio::{
     io::{self, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpSocket, TcpStream},
-    time::{sleep, timeout},
+    sync::Semaphore,
+    time::{Instant, sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -26,17 +34,23 @@ use tower::ServiceExt;
 use wade_http::{Connections, MatrixError};
 use wade_limits::sizes;
 use wade_net::Uplink;
-use wade_tasks::{Side, shake_hands};
+use wade_tasks::{Side, give_way, may_give_way, shake_hands};
 
 /// Enough for every server of a large room to reconnect at once.
 const BACKLOG: u32 = 4096;
+/// While so many callers wait for our side of their handshakes, the rest stay in that backlog. Here they would
+/// overdraw the strangers' connections, and be closed unanswered (journal/starved-servers.md).
+const WAITING_FOR_US: usize = 256;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// This also ends idle connections. It is longer than peers keep theirs, so that they hang up
 /// first and never write a request into a connection that we are closing.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(330);
-/// A connection that is idle for this long gives up hyper's buffers, which are two thirds of what it
-/// holds. Thousands of peers keep one open in a large room (journal/what-a-delivery-costs.md).
+/// Thousands of peers keep a connection open in a large room, and hyper's buffers are two thirds of what
+/// one holds. So it gives them up with each answer, unless its requests come more often than this
+/// (journal/what-a-pushed-event-costs.md).
 const BUFFERS_KEPT_FOR: Duration = Duration::from_secs(2);
+/// The bytes of a request's head, with a browser's headers and a filter.
+const USUAL_HEAD: usize = 2048;
 const PAUSE_AFTER_ACCEPT_ERROR: Duration = Duration::from_millis(100);
 /// How long requests that change something may run on once the server is stopping.
 const GRACE: Duration = Duration::from_secs(3);
@@ -81,17 +95,19 @@ impl Listener {
 
     /// Returns once `stop` has fired and the connections have ended or had their grace.
     pub(crate) async fn serve(self, router: Router, budgets: Connections, stop: CancellationToken) {
-        let connections = TaskTracker::new();
-        while let Some(accepted) = stop.run_until_cancelled(self.socket.accept()).await {
+        let (connections, line) = (TaskTracker::new(), Arc::new(Semaphore::new(WAITING_FOR_US)));
+        let accept = async || {
+            drop(line.acquire().await);
+            self.socket.accept().await
+        };
+        while let Some(accepted) = stop.run_until_cancelled(accept()).await {
             match accepted {
                 Ok((stream, remote)) => {
                     let (router, stop) = (router.clone(), stop.child_token());
                     let connection = Connection::new(remote, &budgets, router, stop);
-                    connections.spawn(connection.open(
-                        stream,
-                        self.tls.clone(),
-                        self.uplink.clone(),
-                    ));
+                    let (tls, uplink) = (self.tls.clone(), self.uplink.clone());
+                    let serve = connection.open(stream, tls, uplink, line.clone());
+                    connections.spawn(may_give_way(false, serve));
                 }
                 // Most likely out of files, which passes as connections end.
                 Err(error) => {
@@ -125,17 +141,27 @@ impl Connection {
         Self { remote, account: budgets.open(remote.ip()), router, stop }
     }
 
-    async fn open(self, stream: TcpStream, tls: Option<TlsAcceptor>, uplink: Option<Uplink>) {
+    async fn open(
+        self,
+        stream: TcpStream,
+        tls: Option<TlsAcceptor>,
+        uplink: Option<Uplink>,
+        line: Arc<Semaphore>,
+    ) {
         let serve = async {
             stream.set_nodelay(true)?;
             let Some(tls) = tls else { return self.serve(stream).await };
             let handshake = timeout(HANDSHAKE_TIMEOUT, async {
                 stream.readable().await?;
+                // A flood from a few addresses must not keep the others in the backlog.
+                let place = self.account.is_one_of_few().then(|| line.acquire_owned());
+                let place = OptionFuture::from(place).await;
                 if let Some(uplink) = &uplink {
                     uplink.admit_caller().await;
                 }
                 let buffer = Some(sizes::REQUEST_HEAD);
                 let accept = async move {
+                    drop(place);
                     let accept =
                         tls.accept_with(stream, |session| session.set_buffer_limit(buffer));
                     accept.await.map(Box::new)
@@ -159,14 +185,8 @@ impl Connection {
 
     pub(crate) async fn serve(&self, stream: impl AsyncRead + AsyncWrite + Unpin) -> Result<()> {
         let (mut reader, mut writer) = io::split(stream);
-        let (mut begun, mut head_within) = (Vec::new(), BUFFERS_KEPT_FOR);
+        let (mut begun, mut head_within, mut last_answer) = (Vec::new(), Duration::ZERO, None);
         loop {
-            let stream = io::join(begun.as_slice().chain(&mut reader), &mut writer);
-            let Some(part) = Box::pin(self.serve_until_idle(stream, head_within)).await? else {
-                return Ok(());
-            };
-            ensure!(head_within < HEADER_TIMEOUT, "no request came in time");
-            begun = part;
             if begun.is_empty() {
                 let next = async {
                     writer.flush().await?;
@@ -176,9 +196,23 @@ impl Connection {
                     None | Some(Ok(Ok(0))) => return Ok(writer.shutdown().await?),
                     Some(read) => _ = read??,
                 }
+                // hyper doubles its buffer if a head comes in two parts, and a long poll would keep that.
+                if begun.len() == begun.capacity() {
+                    begun.reserve(USUAL_HEAD);
+                    reader.read_buf(&mut begun).now_or_never().transpose()?;
+                    begun.shrink_to_fit();
+                }
+                let is_busy = last_answer.is_some_and(|at| Instant::now() < at + BUFFERS_KEPT_FOR);
+                head_within = if is_busy { BUFFERS_KEPT_FOR } else { Duration::ZERO };
             } else {
-                head_within = HEADER_TIMEOUT;
+                head_within = if head_within.is_zero() { BUFFERS_KEPT_FOR } else { HEADER_TIMEOUT };
             }
+            let stream = io::join(begun.as_slice().chain(&mut reader), &mut writer);
+            let Some(part) = Box::pin(self.serve_until_idle(stream, head_within)).await? else {
+                return Ok(());
+            };
+            ensure!(head_within < HEADER_TIMEOUT, "no request came in time");
+            (begun, last_answer) = (part, Some(Instant::now()));
         }
     }
 
@@ -189,8 +223,12 @@ impl Connection {
         stream: impl AsyncRead + AsyncWrite + Unpin,
         within: Duration,
     ) -> Result<Option<Vec<u8>>> {
-        let mut connection = http1::Builder::new()
-            .timer(TokioTimer::new())
+        let mut builder = http1::Builder::new();
+        let builder = match within {
+            Duration::ZERO => builder.timer(Elapsed),
+            _ => builder.timer(TokioTimer::new()),
+        };
+        let mut connection = builder
             .header_read_timeout(within)
             .max_buf_size(sizes::REQUEST_HEAD)
             .serve_connection(TokioIo::new(stream), service_fn(|request| self.answer(request)));
@@ -208,6 +246,8 @@ impl Connection {
     }
 
     async fn answer(&self, mut request: http::Request<Incoming>) -> Result<Response, Infallible> {
+        // That is for each request's handler to choose.
+        give_way(false);
         request.extensions_mut().insert(self.account.clone());
         // A long poll changes nothing, so there is no need to let it finish.
         let interruptible = wade_http::is_read_only(request.method(), request.uri().path());
@@ -228,6 +268,29 @@ impl Connection {
         }
         let stopped = self.stop.clone().cancelled_owned();
         response.map(|body| Body::from_stream(body.into_data_stream().take_until(stopped)))
+    }
+}
+
+/// A timer whose every wait is over at once. Tokio's would wake the task again a millisecond later.
+struct Elapsed;
+
+impl rt::Timer for Elapsed {
+    fn sleep(&self, _: Duration) -> Pin<Box<dyn rt::Sleep>> {
+        Box::pin(Self)
+    }
+
+    fn sleep_until(&self, _: std::time::Instant) -> Pin<Box<dyn rt::Sleep>> {
+        Box::pin(Self)
+    }
+}
+
+impl rt::Sleep for Elapsed {}
+
+impl Future for Elapsed {
+    type Output = ();
+
+    fn poll(self: Pin<&mut Self>, _: &mut task::Context<'_>) -> Poll<()> {
+        Poll::Ready(())
     }
 }
 

@@ -3,16 +3,21 @@
 use std::{
     io::{self, IsTerminal},
     str::FromStr,
+    sync::LazyLock,
 };
 
+use parking_lot::RwLock;
 use serde::Deserialize;
+use tracing::{Metadata, Subscriber, subscriber::Interest};
 use tracing_subscriber::{
+    Layer,
     field::RecordFields,
     filter::{LevelFilter, Targets},
     fmt::{
         self, FormatFields,
         format::{DefaultFields, Writer},
     },
+    layer::Context,
     prelude::*,
 };
 
@@ -67,16 +72,48 @@ impl<'w> FormatFields<'w> for EscapedFields {
     fn format_fields<R: RecordFields>(&self, mut line: Writer<'w>, fields: R) -> std::fmt::Result {
         let mut text = String::new();
         DefaultFields::new().format_fields(Writer::new(&mut text), fields)?;
-        text.chars().try_for_each(|it| {
-            match it.is_control() || matches!(it, '\u{2028}' | '\u{2029}') {
-                true => write!(line, "{}", it.escape_default()),
-                false => line.write_char(it),
-            }
+        let needs_escape = |it: char| it.is_control() || matches!(it, '\u{2028}' | '\u{2029}');
+        if !text.contains(needs_escape) {
+            return line.write_str(&text);
+        }
+        text.chars().try_for_each(|it| match needs_escape(it) {
+            true => write!(line, "{}", it.escape_default()),
+            false => line.write_char(it),
         })
     }
 }
 
-pub(crate) fn start(Levels(levels): Levels, format: Format) {
+static LEVELS: LazyLock<RwLock<Targets>> = LazyLock::new(RwLock::default);
+
+/// Filters by [`LEVELS`]. The verdict on each call site is cached, so this is asked only once for each.
+/// The library's own reloading layer would take its lock whenever a task is polled.
+struct ByLevels;
+
+impl<S: Subscriber> Layer<S> for ByLevels {
+    fn register_callsite(&self, site: &'static Metadata<'static>) -> Interest {
+        if is_wanted(site) { Interest::always() } else { Interest::never() }
+    }
+
+    fn enabled(&self, site: &Metadata<'_>, _: Context<'_, S>) -> bool {
+        is_wanted(site)
+    }
+
+    fn max_level_hint(&self) -> Option<LevelFilter> {
+        Layer::<S>::max_level_hint(&*LEVELS.read())
+    }
+}
+
+fn is_wanted(site: &Metadata<'_>) -> bool {
+    LEVELS.read().would_enable(site.target(), site.level())
+}
+
+pub(crate) fn set_levels(Levels(levels): Levels) {
+    *LEVELS.write() = levels;
+    tracing::callsite::rebuild_interest_cache();
+}
+
+pub(crate) fn start(levels: Levels, format: Format) {
+    set_levels(levels);
     let lines = fmt::layer().with_writer(io::stderr);
     let lines = match format {
         Format::Text => {
@@ -87,5 +124,5 @@ pub(crate) fn start(Levels(levels): Levels, format: Format) {
     let discretion = Targets::new()
         .with_default(LevelFilter::TRACE)
         .with_targets(INDISCREET.map(|name| (name, DISCREET_LEVEL)));
-    tracing_subscriber::registry().with(lines).with(levels).with(discretion).init();
+    tracing_subscriber::registry().with(lines).with(ByLevels).with(discretion).init();
 }

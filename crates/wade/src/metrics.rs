@@ -43,8 +43,8 @@ impl Metrics {
         let Self { listener, recorder } = self;
         let renderer = recorder.clone();
         let scrape = async move || {
-            monitor.update_metrics().await;
-            renderer.render()
+            let by_name = monitor.update_metrics().await;
+            renderer.render() + &by_name
         };
         let router = Router::new().route("/metrics", get(scrape));
         let summing = stop.run_until_cancelled(async {

@@ -45,7 +45,11 @@ async fn settle(store: &Store, room: &Room, lost: &LostRedaction) -> Result<()> 
     let author_if_due = move |view: &View| -> wade_rooms::Result<_> {
         let Some(event) = view.find(&target)? else { return Ok(None) };
         let author = event.sender().to_owned();
-        Ok(view.shown(event)?.redacted_because.is_none().then_some(author))
+        Ok(view
+            .shown(event)?
+            .redacted_because
+            .is_none_or(|it| !it.is_redaction())
+            .then_some(author))
     };
     if let Some(author) = room.read(author_if_due).await? {
         match sign_again(room, lost, author).await {

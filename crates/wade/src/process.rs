@@ -23,19 +23,35 @@ const MAX_BLOCKING_THREADS: usize = 24;
 /// So it has only a few more than its cores can keep busy, unless they wait for a remote database.
 const BLOCKING_THREADS_FOR_A_CORE: usize = 4;
 
+/// A busy async thread looks at its sockets and timers after so many steps. Tokio's 61 take a third of a second
+/// on a starved server, and a join would wait that long for each of them (journal/being-heard.md).
+const STEPS_BETWEEN_LOOKS: u32 = 4;
+
 pub(crate) fn runtime(has_remote_database: bool) -> io::Result<Runtime> {
-    // This honours CPU affinity and a container's quota.
-    let cpus = thread::available_parallelism().map_or(1, NonZero::get);
+    let cpus = cpus();
     let blocking_threads = match has_remote_database {
         true => MAX_BLOCKING_THREADS,
         false => MAX_BLOCKING_THREADS.min((cpus + 1) * BLOCKING_THREADS_FOR_A_CORE),
     };
+    let queue = wade_tasks::Queue::default();
     runtime::Builder::new_multi_thread()
+        .on_thread_start(move || queue.use_on_this_thread())
+        .event_interval(STEPS_BETWEEN_LOOKS)
         .worker_threads(cpus.min(MAX_ASYNC_THREADS))
         .max_blocking_threads(blocking_threads)
-        .thread_keep_alive(Duration::from_secs(5))
+        .thread_keep_alive(Duration::from_secs(1))
         .enable_all()
         .build()
+}
+
+/// How many of the blocking threads are enough while the server keeps up.
+pub(crate) fn usual_threads() -> usize {
+    (cpus() + 1).min(MAX_BLOCKING_THREADS / BLOCKING_THREADS_FOR_A_CORE)
+}
+
+/// This honours CPU affinity and a container's quota.
+fn cpus() -> usize {
+    thread::available_parallelism().map_or(1, NonZero::get)
 }
 
 /// The usual soft limit of 1,024 is less than one connection to each server of a large room.

@@ -10,6 +10,10 @@ pub(crate) fn new_token() -> String {
     Alphanumeric.sample_string(&mut rand::rng(), 24)
 }
 
+pub(crate) fn new_password(least_length: usize) -> String {
+    Alphanumeric.sample_string(&mut rand::rng(), least_length.max(24))
+}
+
 /// In Synapse's format, so that a server can move to Wade and keep its key. The version is random
 /// because peers remember keys by it, even those of an earlier server with the same name.
 pub(crate) fn new_signing_key() -> String {

@@ -29,6 +29,7 @@ use crate::{
     storage::Storage,
     tls::Presented,
     uploads,
+    version::VERSION,
 };
 
 /// A database that is away must not hold up a stop.
@@ -56,7 +57,7 @@ fn start_over() -> Result<()> {
 async fn start_and_serve(settings: Settings, starting_on: &mut Option<Postgres>) -> Result<()> {
     let space = disk::Space::of(&settings)?;
     let mut stop_signal = pin!(process::stop_signal()?);
-    let hangups = process::hangups()?;
+    let (hangups, reloads) = (process::hangups()?, process::hangups()?);
     process::raise_open_files_limit();
     wade_tasks::spawn_worker("measuring memory", memory::measure(settings.memory_bytes));
 
@@ -106,7 +107,7 @@ async fn start_and_serve(settings: Settings, starting_on: &mut Option<Postgres>)
 
     let (peers_too, clients_too) =
         (settings.client_serves_federation, settings.federation.serve_clients);
-    let Assembled { client_api, federation_api, monitor, clock, uplink } =
+    let Assembled { client_api, federation_api, monitor, clock, uplink, reloadable } =
         assemble(settings, &home).await?;
     // Before any request, since a restore takes a ledger without this note for none.
     if last_kept.is_none() && home.store.complete_ledger() {
@@ -130,6 +131,7 @@ async fn start_and_serve(settings: Settings, starting_on: &mut Option<Postgres>)
     let (.., outcome) = tokio::join!(
         stop.run_until_cancelled(monitor.activity.sample(&monitor.rooms)),
         stop.run_until_cancelled(announce),
+        stop.run_until_cancelled(reloadable.follow(reloads, &home.storage)),
         stop.run_until_cancelled(https.renew(&home.storage.folder)),
         clients.serve(client_api, connections.clone(), stop.clone()),
         peers.paced_by(uplink).serve(federation_api, connections.clone(), stop.clone()),
@@ -167,5 +169,5 @@ async fn announce(
         }
         None => tracing::info!("without a certificate, peers need a reverse proxy to reach it"),
     }
-    tracing::info!(%clients, %peers, "{name} is ready");
+    tracing::info!(%clients, %peers, version = VERSION, "{name} is ready");
 }

@@ -7,8 +7,9 @@ use rustix::{fs::Mode, process::umask};
 
 use crate::shell::{cargo, command, output_of, root, run, succeeds, target_dir};
 
-const DOCUMENTS: &str =
-    "CHANGELOG.md LICENSE-APACHE LICENSE-MIT README.md wade.example.toml deploy docs";
+/// The operator's pages link to the journal for their reasons.
+const DOCUMENTS: &str = "CHANGELOG.md LICENSE-APACHE LICENSE-MIT README.md SECURITY.md \
+                         wade.example.toml deploy docs journal";
 
 pub(crate) fn package(profile: &str) -> Result<()> {
     ensure!(

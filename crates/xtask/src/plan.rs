@@ -44,7 +44,9 @@ const ATTACK_CORES: usize = 4;
 
 /// The other tests that a busy machine could fail. Most have a limit of a few seconds.
 const TIMED: &[&str] = &[
+    "a_cold_server_joins_with_one_answer_that_leans_on_its_primer",
     "a_dead_server_whose_key_nobody_has_neither_fails_a_join_nor_keeps_the_room_partial",
+    "a_join_is_sent_again_if_its_primer_is_refused_spoiled_or_held_up",
     "a_newcomer_reads_though_its_plain_resident_has_not_told_the_room_of_it",
     "a_peer_that_never_tells_a_state_does_not_hold_up_the_first_page",
     "a_rejoin_is_told_to_ask_again_if_one_resident_is_behind",

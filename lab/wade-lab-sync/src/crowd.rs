@@ -52,7 +52,7 @@ impl Crowd {
         let (address, length) = (server.address, Duration::from_secs(self.seconds.into()));
         let room = &Client::register(address, 1).await?.create_room().await?;
         let member = async |_| {
-            let mut client = Client::register(address, TIMELINE_LIMIT).await?;
+            let client = Client::register(address, TIMELINE_LIMIT).await?;
             client.join(room).await.map(|()| client)
         };
         let members = stream::iter(0..self.followers + self.away + SPEAKERS as usize).map(member);
@@ -97,7 +97,7 @@ impl Crowd {
     /// Sends every [`SPEAKERS`]th message. Each carries the time at which it was due.
     async fn speak(
         &self,
-        mut speaker: Client,
+        speaker: Client,
         nth: u32,
         room: &str,
         origin: Instant,
@@ -140,7 +140,7 @@ async fn follow(
 /// own, so that they do not wait behind the crowd inside this program.
 async fn direct_messages(address: SocketAddr, length: Duration) -> Result<Vec<Duration>> {
     let chat = async move {
-        let (mut sender, mut reader) =
+        let (sender, mut reader) =
             (Client::register(address, 10).await?, Client::register(address, 10).await?);
         let room = sender.create_room().await?;
         reader.join(&room).await?;
@@ -155,7 +155,7 @@ async fn direct_messages(address: SocketAddr, length: Duration) -> Result<Vec<Du
                 let is_late = Instant::now() > due;
                 sleep_until(due).await;
                 let start = if is_late { due } else { Instant::now() };
-                sender.say(&room, "Hello").await.map(|()| start)
+                sender.say(&room, "Hello").await.map(|_| start)
             };
             let read = async {
                 while !reader.sync(30_000).await?.contains("Hello") {}

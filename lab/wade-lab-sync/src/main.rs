@@ -1,31 +1,27 @@
-//! Measures what syncing costs one server, through its client API alone (docs/performance.md).
+//! Measures what syncing and other everyday requests cost one server, through its client API alone (docs/performance.md).
 //!
 //! The clients are cheap, but not free. Give the server cores of its own with `--server-cores`, and
 //! run this program under `taskset` on others.
 
 mod client;
 mod crowd;
+mod everyday;
 mod rooms;
 mod server;
-
-use std::{env, path::PathBuf};
+mod site;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 
-use self::{crowd::Crowd, server::Server};
+use self::{crowd::Crowd, everyday::Everyday, server::Server};
 
 #[derive(Parser)]
 #[command(about)]
 struct Arguments {
     #[command(subcommand)]
     benchmark: Benchmark,
-    /// The server to measure. By default, the `wade` beside this program.
-    #[arg(long, global = true)]
-    wade: Option<PathBuf>,
-    /// The server's cores, as `taskset` takes them.
-    #[arg(long, global = true)]
-    server_cores: Option<String>,
+    #[command(flatten)]
+    server: server::Options,
 }
 
 #[derive(Subcommand)]
@@ -37,15 +33,16 @@ enum Benchmark {
     },
     /// The latency of direct messages and of a room's messages, while a crowd follows that room.
     Crowd(Crowd),
+    /// The time of each request that clients make every day, at two sizes. Every answer is checked.
+    Everyday(Everyday),
 }
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let Arguments { benchmark, wade, server_cores } = Arguments::parse();
-    let wade = wade.map_or_else(|| env::current_exe().map(|it| it.with_file_name("wade")), Ok)?;
-    let server = Server::start(&wade, server_cores.as_deref()).await?;
+    let Arguments { benchmark, server } = Arguments::parse();
     match benchmark {
-        Benchmark::Rooms { rooms } => rooms::measure(&server, rooms).await,
-        Benchmark::Crowd(crowd) => crowd.measure(&server).await,
+        Benchmark::Rooms { rooms } => rooms::measure(&Server::start(&server).await?, rooms).await,
+        Benchmark::Crowd(crowd) => crowd.measure(&Server::start(&server).await?).await,
+        Benchmark::Everyday(everyday) => everyday.measure(&server).await,
     }
 }

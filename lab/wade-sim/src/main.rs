@@ -85,6 +85,7 @@ fn play(arguments: &Arguments, twists: &Twists, folder: &Path) -> Result<ExitCod
     let limit = Some(CPU_SECONDS_PER_SEED);
     setrlimit(Resource::Cpu, Rlimit { current: limit, maximum: limit })?;
     kernel::start(arguments.seeds.start ^ arguments.schedules.start.reverse_bits());
+    wade_rooms::assert_invariants();
     log::start(arguments.log.as_deref().map(str::parse).transpose()?);
     panic::set_hook(Box::new(|panic| {
         // A crashed server's threads wind down, and may find their runtime gone.

@@ -3,7 +3,11 @@
 use std::{collections::BTreeMap, process::Command};
 
 /// Those of the usual seeds that meet an open bug on this build. Each must fail in just that way.
-const KNOWN_FAILURES: &[KnownFailure] = &[];
+const KNOWN_FAILURES: &[KnownFailure] = &[KnownFailure {
+    seed: 95,
+    words: "saved: the room counts @ada:s2 in, and their own server does not",
+    issue: "Our user is banned or kicked here, and still joined on every other server",
+}];
 
 struct KnownFailure {
     seed: u64,

@@ -7,8 +7,8 @@ use std::collections::HashSet;
 
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedUserId, RoomId};
 use serde::Deserialize;
-use serde_json::{Value, json};
-use wade_client::Memberships;
+use serde_json::{Value, json, value::to_raw_value};
+use wade_client::{Memberships, Notices};
 use wade_graph::Membership;
 use wade_http::{Incoming, Json, MatrixError, Result};
 use wade_rooms::{MembershipRecord, Outside, Rooms, View};
@@ -24,19 +24,17 @@ struct Body {
     purge: Option<bool>,
     /// The reason in each user's leave.
     message: Option<String>,
+    /// Synapse would move the users into a new room of this user's, to show them `message`. We send a notice.
     new_room_user_id: Option<String>,
 }
 
 /// Answers in the shapes of both versions of the endpoint at once. A deletion's ID is the room's.
 pub(crate) async fn delete(
-    (store, rooms, memberships): (Store, Rooms, Memberships),
+    (store, rooms, memberships, notices): (Store, Rooms, Memberships, Notices),
     admin: Admin,
     request: Incoming,
 ) -> Result<Json<Value>> {
     let (id, body): (OwnedRoomId, Body) = (request.path_arg(0)?, request.json()?);
-    if body.new_room_user_id.is_some() {
-        return Err(MatrixError::invalid_param("This server cannot move the users to a new room"));
-    }
     if body.block {
         set_blocked(&store, &admin, &id, true).await?;
     }
@@ -49,7 +47,10 @@ pub(crate) async fn delete(
     }
     let room = rooms.caught_up(&id).await;
 
-    let (kicked, failed) = leave(&store, &memberships, &id, body.message).await?;
+    let (kicked, failed) = leave(&store, &memberships, &id, body.message.clone()).await?;
+    if body.new_room_user_id.is_some() {
+        tell(&notices, &kicked, &id, body.message).await?;
+    }
     let mut batch = Batch::default();
     batch.remove_aliases_of(&id);
     batch.unpublish_room(&id);
@@ -106,6 +107,26 @@ async fn leave(
             }
         }
     }
+}
+
+async fn tell(
+    notices: &Notices,
+    users: &[OwnedUserId],
+    room: &RoomId,
+    why: Option<String>,
+) -> Result<()> {
+    let text = format!(
+        "An admin has shut down the room {room} on this server. {}",
+        why.unwrap_or_default()
+    );
+    let content = to_raw_value(&json!({ "msgtype": "m.text", "body": text.trim_end() }));
+    let content = content.map_err(MatrixError::internal)?;
+    for user in users {
+        if let Err(error) = notices.send(user, &content, None).await {
+            tracing::warn!(%room, %user, "a user could not be told of a shutdown: {error}");
+        }
+    }
+    Ok(())
 }
 
 /// Invites and knocks are on record even for a room that we do not have.

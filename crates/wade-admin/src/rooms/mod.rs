@@ -3,8 +3,10 @@
 pub(crate) mod block;
 pub(crate) mod context;
 pub(crate) mod delete;
+pub(crate) mod join;
 pub(crate) mod list;
 pub(crate) mod power;
+pub(crate) mod servers;
 pub(crate) mod state;
 
 use ruma::OwnedRoomId;

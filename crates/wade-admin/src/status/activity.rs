@@ -7,13 +7,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::{Router, middleware::map_response, response::Response};
+use axum::{Router, response::Response};
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
 use ruma::OwnedRoomId;
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use tokio::time::sleep;
+use tower::util::MapResponseLayer;
 use wade_http::Served;
 use wade_rooms::{LogIndex, Rooms};
 
@@ -62,9 +63,9 @@ impl Activity {
     /// Counts what `api` serves.
     pub fn observe(&self, api: Router) -> Router {
         let current = self.current.clone();
-        api.layer(map_response(move |response: Response| {
+        api.layer(MapResponseLayer::new(move |response: Response| {
             response.extensions().get().inspect(|served| current.lock().add(served));
-            async { response }
+            response
         }))
     }
 

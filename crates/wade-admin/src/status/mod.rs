@@ -2,14 +2,14 @@
 
 mod activity;
 pub(crate) mod disk;
+mod metrics;
 pub(crate) mod page;
-mod peers;
+pub(crate) mod peers;
 mod resync;
 mod rooms;
 
 use std::{path::PathBuf, sync::Arc, time::Instant};
 
-use metrics::gauge;
 use ruma::OwnedServerName;
 use serde::Serialize;
 use wade_federation::Reports;
@@ -19,11 +19,13 @@ use wade_store::Store;
 
 pub use self::activity::Activity;
 use self::{activity::Plots, peers::Peers, rooms::RoomLine};
-use crate::{admin::Admin, history};
+use crate::admin::Admin;
 
 /// Looks at the server's parts, and changes none of them.
 pub struct Monitor {
     pub server_name: OwnedServerName,
+    /// As `wade --version` gives it.
+    pub version: &'static str,
     pub data_dir: PathBuf,
     pub started: Instant,
     pub store: Store,
@@ -48,42 +50,11 @@ pub(crate) async fn status(monitor: Arc<Monitor>, _: Admin, _: Incoming) -> Resu
     let (all, reports) = (monitor.rooms.all(), monitor.reports.clone());
     Ok(Json(Status {
         server_name: monitor.server_name.clone(),
-        version: env!("CARGO_PKG_VERSION"),
+        version: monitor.version,
         uptime_s: monitor.started.elapsed().as_secs(),
         room_count: all.len(),
         rooms: monitor.store.read(move |_| rooms::describe(&all, &reports)).await?,
-        peers: Peers::of(monitor.reports.peers().await),
+        peers: Peers::of(&monitor.reports).await,
         plots: monitor.activity.plots(),
     }))
-}
-
-impl Monitor {
-    /// Sets the gauges that cost too much to keep up to date. Call it before each scrape.
-    pub async fn update_metrics(&self) {
-        let statuses = Vec::from_iter(self.rooms.all().iter().map(|room| room.status()));
-        let partial = statuses.iter().filter(|status| status.state.is_partial()).count();
-        let rooms = self.rooms.all();
-        let gaps = rooms.iter().map(|room| room.lag().events_left() as f64).sum::<f64>();
-        let count = move |_: &Store| -> wade_rooms::Result<usize> {
-            rooms
-                .iter()
-                .map(|it| history::is_catching_up(&it.view(), it.lag()).map(usize::from))
-                .sum()
-        };
-        let pending: usize = statuses.iter().map(|status| status.pending).sum();
-        let peers = Peers::of(self.reports.peers().await);
-        gauge!("wade_rooms", "state" => "partial").set(partial as f64);
-        gauge!("wade_rooms", "state" => "full").set((statuses.len() - partial) as f64);
-        if let Ok(catching_up) = self.store.read(count).await {
-            gauge!("wade_rooms_catching_up").set(catching_up as f64);
-        }
-        gauge!("wade_pending_events").set(pending as f64);
-        gauge!("wade_gap_events").set(gaps);
-        gauge!("wade_peers").set(peers.count as f64);
-        gauge!("wade_peers_failing").set(peers.failing as f64);
-        gauge!("wade_delivery_backlog_events").set(peers.backlog as f64);
-        if let Ok(free) = disk::free_bytes(&self.data_dir) {
-            gauge!("wade_disk_free_bytes").set(free as f64);
-        }
-    }
 }

@@ -110,7 +110,7 @@ impl Corrections {
     }
 }
 
-fn backlog(view: &View, lag: &Lag) -> Result<Option<Duration>> {
+pub(super) fn backlog(view: &View, lag: &Lag) -> Result<Option<Duration>> {
     lag.has_backlog(view.store(), view.number())?.then(|| view.age_of_oldest_head()).transpose()
 }
 

@@ -64,6 +64,7 @@ pub(crate) async fn put(
     let avatar =
         changes.avatar_url.map(|url| ProfileChange::AvatarUrl(unless_empty(url).map(Into::into)));
     name.iter().chain(&avatar).try_for_each(Profiles::check)?;
+    changes.password.iter().try_for_each(|it| accounts.check_new_password(it))?;
     let account = find(&store, &request).await?;
     let was_locked = account.as_ref().is_some_and(|it| it.is_locked);
     match account {

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ruma::{OwnedUserId, RoomId};
 use serde_json::value::RawValue;
+use wade_blocklist::Blocklist;
 use wade_encryption::OneTimeKeys;
-use wade_graph::ServerAcl;
 use wade_store::{
     Error, Result, Store,
     change_index::{Kind, Kinds},
@@ -26,7 +26,7 @@ const BYTES_PER_STEP: usize = 8 << 20;
 /// to end earlier.
 pub(super) fn add_messages(
     (store, appservice): (&Store, &Appservice),
-    servers: &ServerAcl,
+    servers: &Blocklist,
     changes: &mut Changes,
     step: &mut Step,
 ) -> Result<()> {

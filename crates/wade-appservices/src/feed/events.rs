@@ -9,9 +9,8 @@ use std::{
 use ruma::{api::Direction, serde::Raw};
 use serde::Serialize;
 use serde_json::value::RawValue;
-use wade_graph::{
-    Change, Event, EventIndex, Graph, Lookup, Membership, RoomState, ServerAcl, State,
-};
+use wade_blocklist::Blocklist;
+use wade_graph::{Change, Event, EventIndex, Graph, Lookup, Membership, RoomState, State};
 use wade_limits::sizes;
 use wade_rooms::{Display, LogEntry, LogIndex, MadeUp, Mark, MembershipRecord, Result, View};
 use wade_store::{BridgedEvent, StreamPosition};
@@ -321,7 +320,7 @@ impl<'a> Window<'a> {
 }
 
 /// Adds a member event that reached us outside its room's graph: an invite, a knock, or their end.
-pub(super) fn add_outside(record: MembershipRecord, servers: &ServerAcl, step: &mut Step) {
+pub(super) fn add_outside(record: MembershipRecord, servers: &Blocklist, step: &mut Step) {
     let Some(outside) = record.outside else { return };
     if record.membership == Membership::Invite && servers.denies_sender_of(outside.pdu.get()) {
         return;

@@ -23,9 +23,10 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use ruma::MilliSecondsSinceUnixEpoch;
 use serde_json::value::RawValue;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+use wade_blocklist::Blocklist;
 use wade_encryption::OneTimeKeys;
 use wade_ephemeral::{Presence, Receipts, Typing};
-use wade_graph::{Event, ServerAcl};
+use wade_graph::Event;
 use wade_limits::{Payer, RateLimiter};
 use wade_rooms::{Result, Rooms, View};
 use wade_store::{
@@ -77,7 +78,7 @@ pub struct Sources {
     pub one_time_keys: OneTimeKeys,
     pub present: Present,
     /// The servers with which the operator federates.
-    pub servers: Arc<ServerAcl>,
+    pub servers: Blocklist,
 }
 
 pub(crate) struct Feed {

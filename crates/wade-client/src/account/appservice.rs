@@ -45,7 +45,7 @@ impl AppserviceUsers {
         let user = user.filter(|id| id.as_str().len() <= ruma::ID_MAX_BYTES).ok_or_else(|| {
             MatrixError::bad_request(ErrorCode::InvalidUsername, "That does not make a user ID")
         })?;
-        self.appservices.check_may_register(Some(appservice), &user)?;
+        self.appservices.check_may_register(Some(&appservice), &user)?;
         self.accounts.create_for_appservice(&user).await?;
         Ok(user)
     }

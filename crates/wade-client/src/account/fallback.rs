@@ -48,7 +48,7 @@ pub(crate) async fn take_token(
     Page::or_refusal(async {
         limiters.registrations.admit(&address)?;
         let (Query { session }, Form { token }) = (request.query()?, request.form()?);
-        if settings.registration.admit_token(token.trim(), &accounts, &tokens).await?.is_none() {
+        if settings.registration().admit_token(token.trim(), &accounts, &tokens).await?.is_none() {
             return Ok(Page::ask_for_token(true));
         }
         match applications.add_token(&session, token.trim()) {

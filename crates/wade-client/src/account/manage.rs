@@ -21,6 +21,7 @@ pub(crate) async fn change_password(
 ) -> Result<Interactive<change_password::Response>> {
     let Entrance { accounts, sessions, passwords, .. } = &links.entrance;
     passwords.require()?;
+    accounts.check_new_password(&new_password)?;
     let Some(session) = session else {
         return links
             .reset_if_confirmed(

@@ -120,7 +120,7 @@ pub(crate) async fn register(
         let by = Some(appservice_users.caller(&raw)?);
         return welcome(&sessions, user_id, address, by, request).await.map(Interactive::Done);
     }
-    let stage = settings.registration.stage()?;
+    let stage = settings.registration().stage()?;
     if request.kind != RegistrationKind::User {
         return Err(MatrixError::forbidden("There are no guest accounts"));
     }
@@ -130,8 +130,9 @@ pub(crate) async fn register(
     let user_id =
         accounts.available_to_anyone(&request.username.clone().unwrap_or_else(random_word)).await?;
     let password = request.password.clone();
+    password.iter().try_for_each(|it| accounts.check_new_password(it))?;
     let admitted = match &request.auth {
-        Some(auth) => settings.registration.admit(auth, &accounts, &tokens).await?,
+        Some(auth) => settings.registration().admit(auth, &accounts, &tokens).await?,
         None => None,
     };
     match admitted {
@@ -176,7 +177,7 @@ pub(crate) async fn availability(
     _: Anyone,
     request: availability::Request,
 ) -> Result<availability::Response> {
-    settings.registration.stage()?;
+    settings.registration().stage()?;
     accounts.available_to_anyone(&request.username).await?;
     Ok(availability::Response::new(true))
 }
@@ -191,8 +192,8 @@ pub(crate) async fn check_token(
     address: Address,
     request: check_token::Request,
 ) -> Result<check_token::Response> {
-    settings.registration.stage()?;
+    settings.registration().stage()?;
     limiters.registrations.admit(&address)?;
-    let admitted = settings.registration.admit_token(&request.token, &accounts, &tokens).await?;
+    let admitted = settings.registration().admit_token(&request.token, &accounts, &tokens).await?;
     Ok(check_token::Response::new(admitted.is_some()))
 }

@@ -174,7 +174,7 @@ impl Visits {
     ) -> Result<Identified> {
         let Entrance { accounts, limiters, .. } = &self.entrance;
         limiters.registrations.admit(&address)?;
-        let admitted = match &self.settings.registration {
+        let admitted = match &self.settings.registration() {
             Registration::Open => Some(Admitted::User),
             other => other.admit_token(token, accounts, &self.tokens).await?,
         };
@@ -202,13 +202,13 @@ impl Visits {
             @for provider in self.sso.iter().flat_map(SingleSignOn::providers) {
                 form method="post" { button name="provider" value=(provider.id) { "Continue with " (provider.name) } }
             }
-            @if !matches!(registration, Registration::Closed) {
+            @if !matches!(*registration.borrow(), Registration::Closed) {
                 details open[wants_account] {
                     summary { "Create an account" }
                     form method="post" {
                         (credentials("new-password"))
                         input name="registration_token" placeholder="Registration token" aria-label="Registration token"
-                            autocomplete="off" hidden[matches!(registration, Registration::Open)];
+                            autocomplete="off" hidden[matches!(*registration.borrow(), Registration::Open)];
                         button { "Create the account" }
                     }
                 }

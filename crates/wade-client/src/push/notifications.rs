@@ -75,7 +75,7 @@ pub(crate) async fn list(
         let found = newest(&notifications, &session.user_id, snapshot, is_wanted, limit + 1)?;
         let next_token = found.get(limit).map(|_| token(found[limit - 1].0));
         let listed = found.into_iter().take(limit).map(|(_, found)| match found {
-            Found::InLog(room, it) => listed(room, &session, it),
+            Found::InLog(room, it) => listed(&notifications, &session, snapshot, room, it),
             Found::Invite(listed) => Ok(Some(listed)),
         });
         let notifications = listed.filter_map(Result::transpose).collect::<Result<_>>()?;
@@ -96,23 +96,26 @@ fn newest<'s>(
         all.sort_unstable_by_key(|(order, _)| Reverse(*order));
         all.truncate(limit);
     };
-    let mut all = Vec::new();
-    for room in snapshot.rooms.by_id.values() {
+    let (mut all, mut too_old) = (Vec::new(), None);
+    let is_invite = |room: &&UserRoom| room.record.membership == Membership::Invite;
+    for room in snapshot.rooms.by_id.values().filter(is_invite) {
         let Some(listed) = notifications.of(user, |it| invite(it, room))? else { continue };
         let order = [listed.ts.get().into(), u64::MAX, room.record.position.0];
         let is_highlight = listed.actions.iter().any(Action::is_highlight);
         all.extend(is_wanted(&order, is_highlight).then_some((order, Found::Invite(listed))));
     }
     for room in snapshot.rooms.by_id.values().filter_map(|room| room.joined()) {
-        let view = room.view();
-        let Some(mark) = view.mark(snapshot.now.position)? else { continue };
-        for found in notifications.of(user, |it| it.recent(&view, mark))? {
-            let order = [found.time.get().into(), view.number().0.into(), found.log_index.0];
-            all.extend(
-                is_wanted(&order, found.is_highlight).then_some((order, Found::InLog(room, found))),
-            );
+        let recent = notifications.of(user, |it| it.recent(room, snapshot.now.position))?;
+        for found in recent.iter().flat_map(|recent| recent.notifications.iter().rev()) {
+            let order = [found.time.get().into(), room.number().0.into(), found.log_index.0];
+            if Some(order) > too_old && is_wanted(&order, found.is_highlight) {
+                all.push((order, Found::InLog(room, found.clone())));
+                if all.len() >= 2 * limit {
+                    keep_newest(&mut all);
+                    too_old = all.last().map(|(order, _)| *order);
+                }
+            }
         }
-        keep_newest(&mut all);
     }
     keep_newest(&mut all);
     Ok(all)
@@ -124,11 +127,7 @@ fn invite(
     UserRoom { record, source, is_excess_invite, .. }: &UserRoom,
 ) -> Result<Option<Listed>> {
     const FIELDS: [&str; 5] = ["type", "state_key", "sender", "content", "origin_server_ts"];
-    let (Membership::Invite, Some(id), false) =
-        (record.membership, &record.event_id, is_excess_invite)
-    else {
-        return Ok(None);
-    };
+    let (Some(id), false) = (&record.event_id, is_excess_invite) else { return Ok(None) };
     let (actions, event, ts) = match source {
         Source::Graph(room) => {
             let view = room.view();
@@ -153,19 +152,27 @@ fn invite(
     Ok(actions.zip(ts).map(|(actions, ts)| Listed { room_id, event, actions, read: false, ts }))
 }
 
-/// `None` if the event has just been withdrawn.
-fn listed(room: &Room, session: &Session, found: Notification) -> Result<Option<Listed>> {
-    let (view, row) = (room.view(), found.log_index..found.log_index.next());
-    let Some(entry) = view.log(row, Direction::Forward, Display::Late, 1)?.pop() else {
+/// `None` if the event has been withdrawn or redacted since it was evaluated.
+fn listed(
+    notifications: &Notifications,
+    session: &Session,
+    snapshot: &Snapshot,
+    room: &Room,
+    Notification { log_index: row, time, actions, .. }: Notification,
+) -> Result<Option<Listed>> {
+    let (view, user) = (&room.view(), &session.user_id);
+    let entry = view.log(row..row.next(), Direction::Forward, Display::Late, 1)?.pop();
+    let Some((entry, mark)) = entry.zip(view.mark(snapshot.now.position)?) else { return Ok(None) };
+    if view.shown(entry.event.clone())?.redacted_because.is_some() {
         return Ok(None);
-    };
-    let viewer = Viewer::new(&view, session.clone())?;
+    }
+    let viewer = Viewer::joined(view, session.clone(), notifications.ignored_by(user)?);
     Ok(Some(Listed {
         room_id: room.id().to_owned(),
         event: Event::Held(viewer.present(entry.event, Context::Alone)?.into()),
-        actions: found.actions,
-        read: found.is_read,
-        ts: found.time,
+        actions: actions.to_vec(),
+        read: notifications.of(user, |it| it.has_read(view, mark, row))?,
+        ts: time,
     }))
 }
 

@@ -6,8 +6,8 @@ use ruma::{
     OwnedRoomId, OwnedUserId, RoomId, UserId,
     api::client::filter::{RoomEventFilter, UrlFilter},
 };
-use serde::Deserialize;
-use wade_graph::{Event, Pdu};
+use wade_graph::{Event, Glance, Pdu};
+use wade_index::sieve::{Sieve, has_url};
 use wade_rooms::Result;
 
 use super::Viewer;
@@ -36,7 +36,20 @@ pub(crate) fn allows_event(filter: &RoomEventFilter, event: &Pdu) -> bool {
     allows_room(filter.rooms.as_deref(), &filter.not_rooms, event.room_id())
         && allows_sender(filter.senders.as_deref(), &filter.not_senders, event.sender())
         && allows_type(filter.types.as_deref(), &filter.not_types, event.type_name())
-        && filter.url_filter.is_none_or(|url| (url == UrlFilter::EventsWithUrl) == has_url(event))
+        && filter
+            .url_filter
+            .is_none_or(|url| (url == UrlFilter::EventsWithUrl) == has_url(event.content().get()))
+}
+
+/// Finds at least the events that [pass](Viewer::passes) the filter. One with a URL may be shown without.
+pub(super) fn sieve_for(filter: &RoomEventFilter) -> Sieve<impl Fn(&Glance) -> bool> {
+    let needs_url = filter.url_filter == Some(UrlFilter::EventsWithUrl);
+    let types = filter.types.as_deref().filter(|all| !all.iter().any(|it| it.contains('*')));
+    Sieve::new(types, filter.senders.as_deref(), needs_url, move |event: &Glance| {
+        allows(filter.senders.as_deref(), &filter.not_senders, |it| it.as_str() == event.sender)
+            && allows_type(filter.types.as_deref(), &filter.not_types, &event.type_name)
+            && (!needs_url || has_url(&event.content))
+    })
 }
 
 impl Viewer {
@@ -67,14 +80,6 @@ fn fits(pattern: &str, text: &str) -> bool {
     let inner = text.strip_prefix(first).and_then(|text| text.strip_suffix(last));
     let after = |text, part| str::split_once(text, part).map(|(_, after)| after);
     inner.and_then(|inner| middle.split('*').try_fold(inner, after)).is_some()
-}
-
-fn has_url(event: &Pdu) -> bool {
-    #[derive(Deserialize)]
-    struct Content {
-        url: Option<String>,
-    }
-    event.content_as::<Content>().is_some_and(|content| content.url.is_some())
 }
 
 #[cfg(test)]

@@ -5,9 +5,11 @@
 mod bundling;
 mod event;
 mod filter;
+mod flagged;
 mod format;
 mod listing;
 mod page;
+mod prev_batch;
 mod scrolling;
 mod since;
 mod token;
@@ -17,9 +19,11 @@ mod viewer;
 pub(crate) use self::{
     event::{ClientEvent, Context},
     filter::{allows_event, allows_every_event, allows_room, allows_sender, allows_type},
+    flagged::Flagged,
     format::Format,
     listing::{JoinedMembers, Listing, stream},
     page::{Page, Scan},
+    prev_batch::PrevBatch,
     since::{Since, is_followed_until},
     token::{Bookmark, Token},
     unsent::Unsent,

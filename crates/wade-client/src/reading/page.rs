@@ -10,7 +10,8 @@ use super::Viewer;
 /// Bounds on what one request may cost. A page that meets one is short, and says where to go on.
 pub(super) const MAX_SKIPPED: usize = 1000;
 pub(super) const MAX_BYTES: usize = 16 << 20;
-pub(super) const ROWS_PER_READ: usize = 256;
+/// As many as a view reads together.
+pub(super) const ROWS_PER_READ: usize = 128;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Scan<'f> {

@@ -4,14 +4,15 @@
 //! So all its later tokens say when the loss was (journal/lost-disks.md). Clocks may be wrong, so every
 //! token also has the latest date that its holder has been shown.
 
+use std::fmt;
+
 use ruma::UserId;
-use serde::{Serialize, Serializer};
 use wade_graph::Membership;
 use wade_http::MatrixError;
 use wade_rooms::{LogIndex, Mark, Result, View};
 use wade_store::{Loss, Store, StreamPosition, change_index::MemoryPosition};
 
-use super::{Token, Unsent};
+use super::{Flagged, Token, Unsent};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Since {
@@ -32,7 +33,8 @@ pub(crate) struct Since {
 impl Since {
     /// Any other kind of token is as for [`Token::parse`].
     pub(crate) fn parse(text: Option<&str>, store: &Store) -> Result<Option<Self>, MatrixError> {
-        let (text, unsent) = Unsent::split_off(text.unwrap_or_default());
+        let (text, _) = Flagged::split_off(text.unwrap_or_default());
+        let (text, unsent) = Unsent::split_off(text);
         let (text, loss) = text.split_once('L').unwrap_or((text, ""));
         let (text, date) = text.split_once('H').unwrap_or((text, ""));
         let (text, lazy_until) = text.split_once('Z').unwrap_or((text, ""));
@@ -129,12 +131,12 @@ fn shared(loss: Loss, store: &Store) -> Token {
     Token::Stream(store.moment(loss.shared), MemoryPosition::default())
 }
 
-impl Serialize for Since {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+impl fmt::Display for Since {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { token, latest_date, latest_lost_date, unsent, .. } = self;
         let loss = |Loss { shared, time }| format!("L{}_{time}_{latest_lost_date}", shared.0);
         let loss = self.loss.map(loss).unwrap_or_default();
         let lazy_until = self.lazy_until.map(|it| format!("Z{}", it.0)).unwrap_or_default();
-        serializer.collect_str(&format_args!("{token}{lazy_until}H{latest_date}{loss}{unsent}"))
+        write!(f, "{token}{lazy_until}H{latest_date}{loss}{unsent}")
     }
 }

@@ -54,7 +54,7 @@ impl Token {
     /// no place in our history. Where an earlier place will do, use [`super::Since`].
     pub(crate) fn parse(text: Option<&str>, store: &Store) -> Result<Option<Self>, MatrixError> {
         let Some(text) = text.filter(|text| !text.is_empty()) else { return Ok(None) };
-        // What follows a capital letter is for `Since`.
+        // What follows a capital letter is for `Since`, `PrevBatch` or `Flagged`.
         let token = (text.split(char::is_uppercase).next().and_then(Self::read))
             .or_else(|| Self::read_synapses(text, store))
             .ok_or_else(|| MatrixError::invalid_param("That is not a token of this server"))?;

@@ -7,7 +7,7 @@ use std::{
 
 use ruma::UserId;
 use wade_account_data::IgnoredUsers;
-use wade_graph::{Event, EventIndex, HistoryVisibility, Lookup, Membership, Slot};
+use wade_graph::{Event, EventIndex, HistoryVisibility, Lookup, Membership, RoomState, Slot};
 use wade_index::Reader;
 use wade_rooms::{Absence, Error, LogEntry, LogIndex, Mark, Result, Shown, View};
 use wade_store::{StreamPosition, rooms::Purge};
@@ -105,7 +105,8 @@ impl Viewer {
 
     /// Whether the sender of `event` has had it erased for those who, like the user, were not there.
     pub(crate) fn is_erased(&self, event: &Event) -> Result<bool> {
-        Ok(self.view.is_erased(event) && self.membership_after(event)? != Some(Membership::Join))
+        Ok(self.view.is_erased(event)
+            && self.membership_after(event, &mut None)? != Some(Membership::Join))
     }
 
     /// A member is told to ask again for what an [`Absence`] withholds, since it is not known to be gone.
@@ -191,9 +192,10 @@ impl Viewer {
         let own = events.iter().filter(|event| event.sender() == self.session.user_id);
         let transactions = self.view.transactions_of(own.map(|event| event.index))?;
         let transactions: HashMap<_, _> = transactions.collect();
+        let mut last_lookup = None;
         let present = |event: Arc<Event>| {
             let made = transactions.get(&event.index);
-            let membership = self.membership_after(&event)?;
+            let membership = self.membership_after(&event, &mut last_lookup)?;
             let mut presented = ClientEvent::with_replaced(&self.view, event, context)?;
             presented.shown = self.screen(presented.shown)?;
             presented.replaced = presented.replaced.map(|it| self.unless_erased(it)).transpose()?;
@@ -244,16 +246,26 @@ impl Viewer {
     }
 
     /// `None` if we do not know. Clients use it to explain why a message cannot be decrypted.
-    fn membership_after(&self, event: &Event) -> Result<Option<Membership>> {
+    /// Neighbouring events mostly have the same state, and so can use the `last_lookup`.
+    fn membership_after(
+        &self,
+        event: &Event,
+        last_lookup: &mut Option<(RoomState, Option<Membership>)>,
+    ) -> Result<Option<Membership>> {
         if event.target() == Some(&self.session.user_id) {
             return Ok(event.membership());
         }
         let Some(before) = self.view.meta(event.index)?.state_before() else { return Ok(None) };
-        Ok(match before.lookup(&self.view, self.slot)? {
+        if let Some((_, membership)) = last_lookup.filter(|(state, _)| *state == before) {
+            return Ok(membership);
+        }
+        let membership = match before.lookup(&self.view, self.slot)? {
             Lookup::Found(entry) => entry.membership,
             Lookup::Absent => Some(Membership::Leave),
             Lookup::Unknown => None,
-        })
+        };
+        *last_lookup = Some((before, membership));
+        Ok(membership)
     }
 }
 

@@ -7,8 +7,7 @@ use ruma::{EventId, UserId};
 use tokio::time::timeout;
 use wade_federation::Remote;
 use wade_http::Result;
-use wade_rooms::{Room, Rooms, View};
-use wade_store::Store;
+use wade_rooms::{Room, View};
 
 use crate::{reading::Viewer, session::Session};
 
@@ -32,20 +31,28 @@ pub(super) async fn fetch_over_event(
     fetch(remote, room, next).await
 }
 
-/// Those that withhold anything from `user`, in all the rooms that they are in.
+/// Those that withhold anything from `user`, in each of the `rooms`.
 pub(super) async fn fetch_all_of(
-    (store, rooms, remote): (&Store, &Rooms, &Remote),
+    remote: &Remote,
+    rooms: impl Iterator<Item = &Room>,
     user: &UserId,
 ) -> Result<()> {
-    let owner = user.to_owned();
-    let records = store.read(move |store| store.memberships(&owner)).await?;
-    let rooms = Vec::from_iter(records.iter().filter_map(|record| rooms.get(&record.room_id)));
+    let rejoined = rooms.filter(|room| was_rejoined(room));
+    join_all(rejoined.map(|room| fetch_of(remote, room, user))).await.into_iter().collect()
+}
+
+fn was_rejoined(room: &Room) -> bool {
+    room.watch().borrow().log_end.participation() > 1
+}
+
+/// Those that withhold anything from `user` in one room.
+pub(super) async fn fetch_of(remote: &Remote, room: &Room, user: &UserId) -> Result<()> {
     let user = user.to_owned();
     let next = move |view: &View| match view.is_joined(&user)? {
         true => Ok(view.absences_for(&user)?.first().map(|it| it.participation)),
         false => Ok(None),
     };
-    join_all(rooms.iter().map(|room| fetch(remote, room, next.clone()))).await.into_iter().collect()
+    fetch(remote, room, next).await
 }
 
 async fn fetch(
@@ -53,7 +60,7 @@ async fn fetch(
     room: &Room,
     next: impl Fn(&View) -> wade_rooms::Result<Option<u32>> + Clone + Send + 'static,
 ) -> Result<()> {
-    if room.watch().borrow().log_end.participation() <= 1 {
+    if !was_rejoined(room) {
         return Ok(());
     }
     Ok(timeout(PATIENCE, remote.backfill_while(room, next)).await.unwrap_or(Ok(()))?)

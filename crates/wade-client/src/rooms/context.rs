@@ -1,5 +1,7 @@
 //! An event with those around it.
 
+use std::sync::Arc;
+
 use ruma::api::{
     Direction,
     client::{context::get_context::v3::Request, filter::RoomEventFilter},
@@ -95,16 +97,19 @@ impl Surroundings {
         Ok(Self { before: before.entries, after: after.entries, start: before.end, end: after.end })
     }
 
-    pub(super) fn present(self, viewer: &Viewer) -> Result<Presented> {
-        let present = |side: Vec<LogEntry>| {
-            viewer.present_bundled(side.into_iter().map(|it| it.event), Context::Alone)
-        };
-        Ok(Presented {
-            start: self.start,
-            end: self.end,
-            events_before: present(self.before)?,
-            events_after: present(self.after)?,
-        })
+    /// With the `event` in their middle, since events are presented more cheaply together.
+    pub(super) fn present(
+        self,
+        viewer: &Viewer,
+        event: Arc<Event>,
+    ) -> Result<(ClientEvent, Presented)> {
+        let Self { before, after, start, end } = self;
+        let around = before.iter().chain(&after).map(|it| it.event.clone());
+        let mut events_before =
+            viewer.present_bundled([event].into_iter().chain(around), Context::Alone)?;
+        let (event, events_after) =
+            (events_before.remove(0), events_before.split_off(before.len()));
+        Ok((event, Presented { start, end, events_before, events_after }))
     }
 }
 
@@ -161,9 +166,10 @@ pub(crate) async fn context(
             state.full().ok_or(Error::PartialState)?;
             events_in(view, state, Prefix::ALL)?
         };
+        let (event, surroundings) = around.present(&viewer, entry.event)?;
         Ok(Response {
-            event: viewer.present_one_bundled(entry.event)?,
-            surroundings: around.present(&viewer)?,
+            event,
+            surroundings,
             state: Listing::new(&viewer, events, Context::Alone)
                 .filtered(filter, Default::default()),
         })

@@ -6,9 +6,12 @@ use std::{
     time::Duration,
 };
 
-use ruma::api::{
-    Direction,
-    client::{message::get_message_events::v3 as messages, room::get_room_event::v3 as event},
+use ruma::{
+    UInt,
+    api::{
+        Direction,
+        client::{message::get_message_events::v3 as messages, room::get_room_event::v3 as event},
+    },
 };
 use serde::Serialize;
 use tokio::time::{self, Instant};
@@ -28,7 +31,7 @@ use super::{
     no_such_event, not_in_room, require_access,
 };
 use crate::{
-    reading::{Bookmark, ClientEvent, Context, Listing, Since, Token, Viewer, stream},
+    reading::{Bookmark, ClientEvent, Context, Listing, PrevBatch, Since, Token, Viewer, stream},
     session::Session,
 };
 
@@ -118,6 +121,9 @@ pub(crate) async fn messages(
     let request: messages::Request = incoming.with_default_param("dir", "f")?.parse()?;
     let (from, to, direction) = (request.from.as_deref(), request.to.as_deref(), request.dir);
     let (start, end) = if direction == Direction::Forward { (from, to) } else { (to, from) };
+    let late_from = from.and_then(PrevBatch::late_from);
+    let is_open_ended = direction == Direction::Backward && to.is_none_or(str::is_empty);
+    let late_from = late_from.filter(|_| is_open_ended);
     let (start, end) = (Since::parse(start, &store)?, Token::parse(end, &store)?);
     let room =
         state_wait.find_for_reader((&rooms, &remote), &request.room_id, &session.user_id).await?;
@@ -140,7 +146,12 @@ pub(crate) async fn messages(
     }
     let (pager, range) = {
         let room = room.clone();
-        store.read(move |_| Pager::new(room, viewer, request, from, to)).await?
+        let new = move |_: &Store| -> Result<_> {
+            let (mut pager, range) = Pager::new(room, viewer, request, from, to)?;
+            late_from.map(|row| pager.reach_back_to(row, &range)).transpose()?;
+            Ok((pager, range))
+        };
+        store.read(new).await?
     };
     let (pager, first) = (Arc::new(pager), near_end(&range, direction));
 
@@ -299,19 +310,57 @@ impl Pager {
         Ok(read.await?)
     }
 
+    fn scroll(&self, order: Order) -> Scroll {
+        let Self { ref rows, synced_until, synced_from, .. } = *self;
+        Scroll { rows: rows.clone(), synced_until, synced_from, order }
+    }
+
+    /// One that would begin with what an absence withholds waits for that to be fetched, and then is empty.
     async fn page(
         self: &Arc<Self>,
+        remote: &Remote,
         range: Range<HistoryIndex>,
         order: Order,
         limit: usize,
     ) -> Result<HistoryPage> {
-        let pager = self.clone();
-        let read = self.room.read(move |_| {
-            let Self { ref viewer, ref request, ref rows, synced_until, synced_from, .. } = *pager;
-            let scroll = Scroll { rows: rows.clone(), synced_until, synced_from, order };
-            viewer.scroll(&scroll, range, request.dir, &request.filter, limit)
-        });
-        Ok(read.await?)
+        let read = async || {
+            let (pager, range) = (self.clone(), range.clone());
+            let read = self.room.read(move |view| {
+                // The page may have waited, and a ban may have come meanwhile.
+                let (viewer, request) =
+                    (Viewer::new(view, pager.viewer.session.clone())?, &pager.request);
+                viewer.scroll(&pager.scroll(order), range, request.dir, &request.filter, limit)
+            });
+            match read.await {
+                Err(wade_rooms::Error::UnfetchedAbsence) => Ok(None),
+                page => page.map(Some),
+            }
+        };
+        let began = Instant::now();
+        if let Some(page) = read().await? {
+            return Ok(page);
+        }
+        absences::fetch_of(remote, &self.room, &self.viewer.session.user_id).await?;
+        if let Some(page) = read().await? {
+            return Ok(page);
+        }
+        time::sleep_until(began + PAUSE_AT_GAP).await;
+        Ok(HistoryPage { entries: Vec::new(), rest: Some(range) })
+    }
+
+    /// Raises the limit so that the page ends with the earliest of the late messages. See [`PrevBatch`].
+    fn reach_back_to(&mut self, late_from: LogIndex, range: &Range<HistoryIndex>) -> Result<()> {
+        let (viewer, filter) = (self.viewer.clone().without_waiting(), &self.request.filter);
+        let all = self.scroll(Order::new(viewer.view.store().latest_moment()?.position));
+        let late = Scroll { rows: late_from..all.rows.end, synced_until: LogIndex::MAX, ..all };
+        let earliest = viewer.scroll(&late, range.clone(), Direction::Forward, filter, 1)?;
+        if let Some(&(at, _)) = earliest.entries.first() {
+            let page =
+                viewer.scroll(&all, at..range.end, Direction::Backward, filter, MAX_LIMIT)?;
+            let limit = UInt::new_saturating(page.entries.len() as u64);
+            self.request.limit = self.request.limit.max(limit);
+        }
+        Ok(())
     }
 
     /// A page does not pass an absence from the room, such as the time before our first join. Backfill
@@ -329,7 +378,7 @@ impl Pager {
             let absence = self.room.read(move |view| next_absence(view, passed, &ahead)).await?;
             let (order, end) = (self.order().await?, absence.map_or(range.end, edge_of));
             let HistoryPage { entries, rest } =
-                self.page(range.start..end, order, limit_of(&self.request)).await?;
+                self.page(remote, range.start..end, order, limit_of(&self.request)).await?;
             let Some(participation) = absence else {
                 return Ok((HistoryPage { entries, rest }, order));
             };
@@ -414,8 +463,8 @@ impl Pager {
             let screen = self.first_screen().await?.filter(|&it| gap.is_some() && it < rest.end);
             let floor = gap.max(screen).unwrap_or(edge_of(participation));
             let floor = floor.clamp(rest.start, rest.end);
-            let page =
-                self.page(floor..rest.end, *order, limit_of(&self.request) - entries.len()).await?;
+            let limit = limit_of(&self.request) - entries.len();
+            let page = self.page(remote, floor..rest.end, *order, limit).await?;
             entries.extend(page.entries);
             rest.end = page.rest.as_ref().map_or(floor, |rest| rest.end);
             let is_full = page.rest.is_some() || entries.len() == limit_of(&self.request);

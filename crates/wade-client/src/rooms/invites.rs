@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ruma::OwnedUserId;
 use wade_account_data::check_takes_invites;
-use wade_http::Result;
+use wade_http::{MatrixError, Result};
 use wade_limits::{RateLimiter, RateLimits, users};
 use wade_store::Store;
 
@@ -26,6 +26,10 @@ impl Invites {
     pub(super) async fn admit(&self, inviter: &Session, invitees: Vec<OwnedUserId>) -> Result<()> {
         if invitees.is_empty() {
             return Ok(());
+        }
+        // A new room's first events are made together, and are not checked one by one.
+        if inviter.servers.bans_user(&inviter.user_id) {
+            return Err(MatrixError::forbidden("You are on a ban list that this server follows"));
         }
         if inviter.is_rate_limited() {
             self.sent.check_up_to_a_share(&inviter.user_id, invitees.len())?;

@@ -17,35 +17,40 @@ use ruma::{
         },
     },
 };
-use serde_json::value::RawValue;
+use serde_json::{Value, value::RawValue};
 use wade_graph::{Draft, Membership};
 use wade_http::{Incoming, MatrixError, Result};
 use wade_rooms::Rooms;
+use wade_store::Store;
 
 use super::{Aliases, Invites, Memberships, Notices, Successors, content_from, find, texts};
 use crate::{lookups::Enquirer, session::Session};
 
 pub(crate) async fn join(
-    (memberships, aliases, successors): (Memberships, Aliases, Successors),
+    (memberships, aliases, successors, store): (Memberships, Aliases, Successors, Store),
     session: Session,
     request: join::Request,
     incoming: Incoming,
 ) -> Result<join::Response> {
-    let (room_id, via) = aliases
-        .locate(Enquirer::user(&*session.user_id), request.room_id_or_alias, request.via)
-        .await?;
-    successors.join(memberships, &room_id, &session.user_id, via, own_content(&incoming)?).await?;
-    Ok(join::Response::new(room_id))
+    let join = async {
+        let (user, target) = (&*session.user_id, request.room_id_or_alias);
+        let (room_id, via) = aliases.locate(Enquirer::user(user), target, request.via).await?;
+        successors.join(memberships, &room_id, user, via, own_content(&incoming)?).await?;
+        Ok(join::Response::new(room_id))
+    };
+    session.explain(&store, join.await).await
 }
 
 pub(crate) async fn join_by_id(
-    (memberships, successors): (Memberships, Successors),
+    (memberships, successors, store): (Memberships, Successors, Store),
     session: Session,
     request: join_by_id::Request,
     incoming: Incoming,
 ) -> Result<join_by_id::Response> {
     let content = own_content(&incoming)?;
-    successors.join(memberships, &request.room_id, &session.user_id, Vec::new(), content).await?;
+    let join =
+        successors.join(memberships, &request.room_id, &session.user_id, Vec::new(), content);
+    session.explain(&store, join.await).await?;
     Ok(join_by_id::Response::new(request.room_id))
 }
 
@@ -117,9 +122,12 @@ pub(crate) async fn kick(
     memberships: Memberships,
     session: Session,
     kick::Request { room_id, user_id, reason, .. }: kick::Request,
+    incoming: Incoming,
 ) -> Result<kick::Response> {
     let from = &[Membership::Join, Membership::Invite, Membership::Knock];
-    memberships.remove(&room_id, &session.user_id, &user_id, from, reason).await?;
+    memberships
+        .remove(&room_id, &session.user_id, &user_id, from, removal(reason, &incoming)?)
+        .await?;
     Ok(kick::Response::new())
 }
 
@@ -127,11 +135,24 @@ pub(crate) async fn ban(
     (memberships, rooms): (Memberships, Rooms),
     session: Session,
     ban::Request { room_id, user_id, reason, .. }: ban::Request,
+    incoming: Incoming,
 ) -> Result<ban::Response> {
-    let content = texts([("reason", reason)]);
+    let content = removal(reason, &incoming)?;
     let draft = Draft::membership(&session.user_id, &user_id, Membership::Ban, content);
     memberships.set(&find(&rooms, &room_id).await?, draft).await?;
     Ok(ban::Response::new())
+}
+
+/// The content of a kick or a ban, which may take the user's messages with it (MSC4293).
+fn removal(reason: Option<String>, incoming: &Incoming) -> Result<CanonicalJsonObject> {
+    const FLAG: &str = "org.matrix.msc4293.redact_events";
+    let mut content = texts([("reason", reason)]);
+    match incoming.json::<Value>()?[FLAG] {
+        Value::Bool(true) => content.extend([(FLAG.to_owned(), true.into())]),
+        Value::Bool(false) | Value::Null => {}
+        _ => return Err(MatrixError::bad_json(format!("`{FLAG}` must be true or false"))),
+    }
+    Ok(content)
 }
 
 pub(crate) async fn unban(
@@ -139,6 +160,14 @@ pub(crate) async fn unban(
     session: Session,
     unban::Request { room_id, user_id, reason, .. }: unban::Request,
 ) -> Result<unban::Response> {
-    memberships.remove(&room_id, &session.user_id, &user_id, &[Membership::Ban], reason).await?;
+    memberships
+        .remove(
+            &room_id,
+            &session.user_id,
+            &user_id,
+            &[Membership::Ban],
+            texts([("reason", reason)]),
+        )
+        .await?;
     Ok(unban::Response::new())
 }

@@ -46,7 +46,7 @@ impl Memberships {
         Self { store, rooms, remote, lookups, state_wait, announcer }
     }
 
-    pub(super) async fn join(
+    pub async fn join(
         &self,
         id: &RoomId,
         user: &UserId,
@@ -309,12 +309,11 @@ impl Memberships {
         sender: &UserId,
         target: &UserId,
         from: &'static [Membership],
-        reason: Option<String>,
+        content: CanonicalJsonObject,
     ) -> Result<()> {
         let room = self.state_wait.find_joined(&self.rooms, id, sender).await?;
         self.state_wait.member(&room, &self.remote, target).await?;
         let room = room.provided(SendCondition::TargetIs(from));
-        let content = texts([("reason", reason)]);
         let removal = Draft::membership(sender, target, Membership::Leave, content);
         self.state_wait.send(&room, removal, None).await.map(drop)
     }

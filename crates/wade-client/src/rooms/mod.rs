@@ -14,6 +14,7 @@ mod invites;
 mod lost_sends;
 pub(crate) mod members;
 mod memberships;
+mod moving;
 pub(crate) mod mutual;
 mod notices;
 pub(crate) mod preview;
@@ -41,9 +42,9 @@ use wade_limits::reading;
 use wade_rooms::{Room, Rooms, View};
 
 pub(crate) use self::{
-    aliases::Aliases, invites::Invites, profile_announcer::ProfileAnnouncer, scheduler::Scheduler,
-    state_wait::StateWait, successors::Successors, unfinished_upgrades::UnfinishedUpgrades,
-    upgrades_elsewhere::UpgradesElsewhere,
+    aliases::Aliases, invites::Invites, moving::Moving, profile_announcer::ProfileAnnouncer,
+    scheduler::Scheduler, state_wait::StateWait, successors::Successors,
+    unfinished_upgrades::UnfinishedUpgrades, upgrades_elsewhere::UpgradesElsewhere,
 };
 pub use self::{memberships::Memberships, notices::Notices};
 use crate::{reading::Viewer, session::Session};

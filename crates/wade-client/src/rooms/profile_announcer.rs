@@ -90,10 +90,8 @@ impl ProfileAnnouncer {
             };
             is_behind = timeout(BACKOFF.longest, caught_up).await.is_err();
         }
-        let _turns = (
-            self.by_user.take(user.clone()).await,
-            self.by_member.take((user.clone(), id.clone())).await,
-        );
+        let place = self.by_user.take(user.clone()).await;
+        let _turn = self.by_member.take((user.clone(), id.clone())).await;
         // A later change has a task of its own.
         if self.note(user, id).await?.as_ref() != Some(note) {
             return Ok(());
@@ -109,28 +107,29 @@ impl ProfileAnnouncer {
             }
             tracing::info!(room = %id, %user, "a room refuses a profile: {error}");
         }
+        // The next room's event and this share a commit.
+        drop(place);
         self.remove(note).await
     }
 
     async fn send(&self, room: &Room, user: &UserId) -> Result<()> {
         let slot = Slot::member(user);
         loop {
-            let shown = move |view: &View| {
-                let stored = view.status().state.known().event(view, slot)?;
-                stored.map(|it| view.shown(it)).transpose()
-            };
-            let old = room.read(shown).await?.map(|shown| shown.event);
-            let Some(old) = old.filter(|old| old.membership() == Some(Membership::Join)) else {
-                return Ok(());
-            };
-            // The state can have a join whose user has left, if resolution undid the leave.
-            let (owner, id) = (user.to_owned(), room.id().to_owned());
-            let record = self.store.read(move |store| store.membership(&owner, &id)).await?;
-            if record.is_none_or(|record| record.membership != Membership::Join) {
-                return Ok(());
-            }
             let owner = user.to_owned();
-            let profile = self.store.read(move |store| store.profile(&owner)).await?;
+            let read = move |view: &View| -> Result<_> {
+                let stored = view.status().state.known().event(view, slot)?;
+                let old = stored.map(|it| view.shown(it)).transpose()?.map(|shown| shown.event);
+                let Some(old) = old.filter(|old| old.membership() == Some(Membership::Join)) else {
+                    return Ok(None);
+                };
+                // The state can have a join whose user has left, if resolution undid the leave.
+                let record = view.store().membership(&owner, view.id())?;
+                if record.is_none_or(|record| record.membership != Membership::Join) {
+                    return Ok(None);
+                }
+                Ok(Some((old, view.store().profile(&owner)?)))
+            };
+            let Some((old, profile)) = room.read(read).await? else { return Ok(()) };
             let content = member_content(profile.unwrap_or_default(), None);
             let draft = Draft::membership(user, user, Membership::Join, content);
             // A plain send would undo a leave that came in between.

@@ -166,15 +166,15 @@ pub(crate) async fn threads(
         let root_reader = viewer.for_parents();
         let page = relations::threads(&viewer, &root_reader, &span, unasked, limit, is_wanted)?;
         // An ignored user's root is given redacted ("Querying threads in a room").
-        let roots = page.items.into_iter().map(|root| {
+        let roots = page.items.into_iter().map(|(root, thread)| {
             match root.state_key().is_none() && viewer.ignores(root.sender()) {
-                true => view.without_content(&root),
-                false => root,
+                true => (view.without_content(&root), thread),
+                false => (root, thread),
             }
         });
         let now = store.latest_moment()?;
         Ok(Json(Chunk {
-            chunk: viewer.present_bundled(roots, Context::Alone)?,
+            chunk: viewer.present_roots(roots)?,
             next_batch: page.next.map(|place| token_at(place, &span, now)),
             prev_batch: None,
             recursion_depth: None,

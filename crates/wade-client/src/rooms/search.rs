@@ -1,6 +1,9 @@
 //! Searching the messages of a user's rooms (Client-Server API, "Server Side Search").
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+};
 
 use ruma::{
     OwnedEventId, OwnedRoomId, OwnedUserId, UInt,
@@ -16,11 +19,12 @@ use wade_graph::{Graph, Pdu, Prefix};
 use wade_http::{JsonStream, Result};
 use wade_index::{
     Reader,
-    search::{Match, Position, Search},
+    search::{Goal, Match, Position, Search, Tails},
     words::{Field, Query},
 };
 use wade_limits::{Leases, reading::SEARCHES_AT_ONCE, users};
-use wade_rooms::{Error, LogEntry, Rooms};
+use wade_poll::{Poller, UserRoom, UserRooms};
+use wade_rooms::{Error, LogEntry, Room};
 use wade_store::{Store, accounts::Profile};
 
 use super::{
@@ -44,6 +48,7 @@ const MAX_CONTEXT: usize = 10;
 pub(crate) struct Searches {
     store: Store,
     running: Leases<OwnedUserId>,
+    tails: Arc<Tails>,
 }
 
 impl Searches {
@@ -51,6 +56,7 @@ impl Searches {
         Self {
             store: store.with_own_reads(SEARCHES_AT_ONCE),
             running: Leases::new(users::SEARCHES),
+            tails: Arc::default(),
         }
     }
 
@@ -104,7 +110,7 @@ struct Group {
 }
 
 pub(crate) async fn search(
-    (searches, rooms, remote): (Searches, Rooms, Remote),
+    (searches, poller, remote): (Searches, Poller, Remote),
     session: Session,
     request: Request,
 ) -> Result<JsonStream> {
@@ -112,46 +118,50 @@ pub(crate) async fn search(
         return Ok(stream(json!({ "search_categories": {} })));
     };
     let resumed = request.next_batch.as_deref().map(SearchToken::parse).transpose()?;
-    absences::fetch_all_of((&searches.store, &rooms, &remote), &session.user_id).await?;
+    let ((own, _), tails) = (poller.rooms_of(&session.user_id).await?, searches.tails.clone());
+    let joined = own.by_id.values().filter_map(UserRoom::joined);
+    absences::fetch_all_of(&remote, joined, &session.user_id).await?;
     let results = searches.run(session.user_id.clone(), move |store| {
-        let viewers = viewers(store, &rooms, &session, &criteria.filter)?;
-        answer(&viewers, &criteria, resumed)
+        let rooms = rooms_to_search(&own, &criteria.filter)?;
+        answer((store, &tails), &rooms, &session, &criteria, resumed)
     });
     Ok(stream(Response { search_categories: [("room_events", results.await?)].into() }))
 }
 
 /// The rooms that the user is in or has left, as far as the filter allows. A room that the filter
 /// names brings along those that it has replaced.
-fn viewers(
-    store: &Store,
-    rooms: &Rooms,
-    session: &Session,
-    filter: &RoomEventFilter,
-) -> Result<Vec<Viewer>> {
-    let records = store.memberships(&session.user_id)?.into_iter();
-    let mut unvisited =
-        BTreeSet::from_iter(records.filter(|it| !it.is_forgotten).map(|it| it.room_id));
-    unvisited.retain(|id| !filter.not_rooms.contains(id));
-    let mut wanted = filter.rooms.clone().unwrap_or_else(|| unvisited.iter().cloned().collect());
-    let mut viewers = Vec::new();
+fn rooms_to_search<'r>(own: &'r UserRooms, filter: &RoomEventFilter) -> Result<Vec<&'r Room>> {
+    let excluded = HashSet::<_>::from_iter(&filter.not_rooms);
+    let searchable = |it: &'r UserRoom| {
+        let is_left_out = it.record.is_forgotten || excluded.contains(&it.record.room_id);
+        it.graph.as_ref().filter(|_| !is_left_out)
+    };
+    let Some(mut wanted) = filter.rooms.clone() else {
+        return Ok(own.by_id.values().filter_map(searchable).collect());
+    };
+    let mut rooms = BTreeMap::new();
     while let Some(id) = wanted.pop() {
-        if let Some(room) = rooms.get(&id).filter(|_| unvisited.remove(&id)) {
-            let view = room.view();
-            wanted.extend(predecessor(&view)?);
-            viewers.push(Viewer::new(&view, session.clone())?);
+        if let Some(room) = own.by_id.get(&id).and_then(searchable)
+            && rooms.insert(id, room).is_none()
+        {
+            wanted.extend(predecessor(&room.view())?);
         }
     }
-    Ok(viewers)
+    Ok(rooms.into_values().collect())
 }
 
 fn answer(
-    viewers: &[Viewer],
+    parts: (&Store, &Tails),
+    rooms: &[&Room],
+    session: &Session,
     criteria: &Criteria,
     resumed: Option<SearchToken>,
 ) -> Result<RoomEvents> {
     // The rooms have been chosen already.
     let mut filter = criteria.filter.clone();
     filter.rooms = None;
+    let limit = page_size(filter.limit, DEFAULT_LIMIT);
+    let is_by_time = criteria.order_by == Some(OrderBy::Recent);
     let search = Search {
         query: Query::new(&criteria.search_term),
         fields: criteria
@@ -160,12 +170,17 @@ fn answer(
             .map_or(Field::ALL.into(), |keys| keys.iter().filter_map(field).collect()),
         filter: |event: &Pdu| allows_event(&filter, event),
         before: resumed.map_or(Position::END, |token| token.before),
+        goal: match resumed {
+            Some(_) if is_by_time => Goal::Page(limit),
+            _ => resumed.and_then(SearchToken::rest_of_stretch).unwrap_or(Goal::PageAndMore(limit)),
+        },
     };
-    let (matches, limit) = (search.run(viewers)?, page_size(filter.limit, DEFAULT_LIMIT));
-    let token = resumed.unwrap_or(SearchToken::new(matches.found.len(), search.before));
-    let (found, next) = match criteria.order_by {
-        Some(OrderBy::Recent) => token.page_by_time(matches, limit),
-        _ => token.page_by_rank(matches, limit),
+    let (matches, viewers) =
+        search.run(parts, rooms, |room| Viewer::new(&room.view(), session.clone()))?;
+    let token = resumed.unwrap_or(SearchToken::new(matches.count, search.before));
+    let (found, next) = match is_by_time {
+        true => token.page_by_time(matches, limit),
+        false => token.page_by_rank(matches, limit),
     };
 
     let mut page = RoomEvents {
@@ -174,9 +189,9 @@ fn answer(
         next_batch: next.map(|next| next.to_string()),
         ..RoomEvents::default()
     };
-    for Match { reader, position, rank } in found {
-        if let Some(entry) = viewers[reader].intact_at(position.place)? {
-            page.add(&viewers[reader], criteria, entry, rank)?;
+    for Match { room, position, rank } in found {
+        if let Some(entry) = viewers[&room].intact_at(position.place)? {
+            page.add(&viewers[&room], criteria, entry, rank)?;
         }
     }
     Ok(page)
@@ -232,12 +247,9 @@ impl RoomEvents {
             Surroundings::of(viewer, entry.log_index, limits, &RoomEventFilter::default())?;
         let entries = [&entry].into_iter().chain(&around.before).chain(&around.after);
         let profile_info = profiles(viewer, entries.filter(|_| wanted.include_profile))?;
-        let context = ResultContext { surroundings: around.present(viewer)?, profile_info };
-        self.results.push(SearchResult {
-            rank,
-            result: viewer.present_one_bundled(entry.event)?,
-            context,
-        });
+        let (result, surroundings) = around.present(viewer, entry.event)?;
+        let context = ResultContext { surroundings, profile_info };
+        self.results.push(SearchResult { rank, result, context });
         Ok(())
     }
 }

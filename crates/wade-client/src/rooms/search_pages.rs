@@ -6,7 +6,7 @@
 use std::{cmp::Reverse, fmt};
 
 use wade_http::{MatrixError, Result};
-use wade_index::search::{Match, Matches, Position};
+use wade_index::search::{Goal, Match, Matches, Position};
 
 /// Where a search goes on.
 #[derive(Clone, Copy)]
@@ -54,9 +54,14 @@ impl SearchToken {
         Some(token)
     }
 
+    /// If a stretch has been begun, all of it must be searched again.
+    pub(super) fn rest_of_stretch(self) -> Option<Goal> {
+        self.begun.map(|begun| Goal::BackTo(begun.start))
+    }
+
     /// The latest of the matches before this token, and the token after them.
     pub(super) fn page_by_time(self, matches: Matches, limit: usize) -> (Vec<Match>, Option<Self>) {
-        let Matches { mut found, rest } = matches;
+        let Matches { mut found, rest, .. } = matches;
         let next = found.get(limit - 1).map(|last| last.position).or(rest);
         found.truncate(limit);
         (found, next.map(|before| Self::new(self.count, before)))
@@ -64,7 +69,7 @@ impl SearchToken {
 
     /// The best that have not been given yet.
     pub(super) fn page_by_rank(self, matches: Matches, limit: usize) -> (Vec<Match>, Option<Self>) {
-        let Matches { mut found, rest: mut start } = matches;
+        let Matches { mut found, rest: mut start, .. } = matches;
         if let Some(begun) = self.begun {
             start = start.max(begun.start);
             found.retain(|it| Some(it.position) >= start && merit(it) < begun.last_given);

@@ -28,6 +28,7 @@ pub(crate) struct StateWait(pub Duration);
 
 impl StateWait {
     pub(super) async fn full_state(self, room: &Room) -> Result<FullState> {
+        room.note_opened();
         Ok(timeout(self.0, room.full_state()).await.map_err(|_| Error::PartialState)?)
     }
 
@@ -147,6 +148,7 @@ impl StateWait {
         draft: Draft,
         transaction: Option<ClientTransaction>,
     ) -> Result<OwnedEventId> {
+        room.note_opened();
         match room.send(draft.clone(), transaction.clone()).await {
             Err(Error::PartialState) => {
                 let needs_witnesses = draft.kind == TimelineEventType::RoomPowerLevels;

@@ -2,6 +2,7 @@
 //!
 //! They move once the old room has its tombstone and one of our users is in the new room. Those can
 //! come in either order and by any way, so this looks at every room at the start, and then at each that changes.
+//! It also shows those rooms to [`Moving`], by which our users follow.
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -13,7 +14,7 @@ use wade_store::{
     change_index::{Kind, Subject},
 };
 
-use super::{Aliases, aliases::Age, predecessor, successors::successor_of};
+use super::{Aliases, Moving, aliases::Age, predecessor, successors::successor_of};
 
 /// A busy room is looked at once in this time.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -22,6 +23,7 @@ pub(crate) struct UpgradesElsewhere {
     pub store: Store,
     pub rooms: Rooms,
     pub aliases: Aliases,
+    pub moving: Moving,
 }
 
 impl UpgradesElsewhere {
@@ -56,6 +58,7 @@ impl UpgradesElsewhere {
     }
 
     async fn look_at(&self, room: &Room) -> Result<()> {
+        self.moving.look_at(room).await?;
         if let Some(old) = room.read(predecessor).await?.and_then(|id| self.rooms.get(&id)) {
             self.move_on_from(&old).await?;
         }

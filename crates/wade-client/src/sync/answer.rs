@@ -20,7 +20,7 @@ use super::{
     presence::PresenceUpdate,
     receipts::{self, ReceiptsUpdate},
     recounts,
-    response::{BasicEvent, Events, Extras, Preview, Response, Sections},
+    response::{BasicEvent, Events, Extras, NextBatch, Preview, Response, Sections},
     sent_members::SentMembers,
     typing,
     update::{JoinedUpdate, RoomUpdate, has_moved},
@@ -54,7 +54,13 @@ pub(super) fn answer(
             is_joined,
         )?,
     };
-    let mut updates = answer.updates(sent)?;
+    let mut flagged = ask.flagged.clone();
+    let mut updates = answer.updates(flagged.take_ended(&snapshot.rooms), sent)?;
+    for (_, update) in &updates {
+        if let RoomUpdate::Joined(joined) = update {
+            flagged.set(joined.view.number(), joined.entry.interim_state);
+        }
+    }
     answer.add_unread_counts(&mut updates)?;
     let owes_memberships = updates.iter().any(|(_, it)| matches!(it, RoomUpdate::LeftMeanwhile(_)));
     let mut presence = PresenceUpdate::new(&sources.presence, snapshot, ask);
@@ -73,21 +79,22 @@ pub(super) fn answer(
         imported_until: ask.unsent.imported_after,
     };
     let to_device = sources.encryption.to_device(snapshot, &ask.session, received)?;
-    Ok(Response {
-        next_batch: Since {
-            token: Token::Stream(snapshot.now, snapshot.cursor.memory),
-            loss: ask.after_loss.and_then(|since| since.loss),
-            is_lost: false,
-            latest_date: rooms.latest_date().max(ask.latest_date),
-            latest_lost_date: ask.after_loss.map_or(0, |since| since.latest_lost_date),
-            lazy_until: Some(ask.lazy_until_after(snapshot.now.position)),
-            unsent: Unsent {
-                memberships_after: since.filter(|_| owes_memberships),
-                receipts_after: receipts.unsent_after(),
-                to_device_from: to_device.unsent_from,
-                ..Unsent::default()
-            },
+    let since_now = Since {
+        token: Token::Stream(snapshot.now, snapshot.cursor.memory),
+        loss: ask.after_loss.and_then(|since| since.loss),
+        is_lost: false,
+        latest_date: rooms.latest_date().max(ask.latest_date),
+        latest_lost_date: ask.after_loss.map_or(0, |since| since.latest_lost_date),
+        lazy_until: Some(ask.lazy_until_after(snapshot.now.position)),
+        unsent: Unsent {
+            memberships_after: since.filter(|_| owes_memberships),
+            receipts_after: receipts.unsent_after(),
+            to_device_from: to_device.unsent_from,
+            ..Unsent::default()
         },
+    };
+    Ok(Response {
+        next_batch: NextBatch { since: since_now, flagged },
         is_lost: ask.is_lost(),
         account_data: filtered(account_data.global, filter.types.as_deref(), &filter.not_types),
         presence: presence.map(|presence| presence.events(ask, &ignored)).unwrap_or_default(),
@@ -111,16 +118,14 @@ type Updates<'a> = Vec<(&'a RoomId, RoomUpdate)>;
 
 impl<'a> Answer<'a> {
     /// The rooms about which there may be something to say.
-    fn rooms_to_visit(&self, recounted: &BTreeSet<&RoomId>) -> Vec<&'a UserRoom> {
+    fn rooms_to_visit(&self, due: &BTreeSet<&RoomId>) -> Vec<&'a UserRoom> {
         let Self { ask, snapshot: Snapshot { rooms, changed, .. }, .. } = *self;
         let mut ids = BTreeSet::from_iter(changed.rooms.keys());
         ids.extend(self.account_data.rooms().chain(self.receipts.rooms()));
         if self.account_data.changes_counts() {
             ids.extend(rooms.by_id.iter().filter(|(_, room)| room.is_joined()).map(|(id, _)| id));
         }
-        ids.extend(
-            recounted.iter().filter_map(|&id| rooms.by_id.get(id)).map(|it| &it.record.room_id),
-        );
+        ids.extend(due.iter().filter_map(|&id| rooms.by_id.get(id)).map(|it| &it.record.room_id));
         let owed_after = ask.unsent.memberships_after;
         let are_all_due =
             ask.full_state || ask.has_turned_lazy() || ask.held_back_by_synapse_after().is_some();
@@ -154,12 +159,13 @@ impl<'a> Answer<'a> {
         })
     }
 
-    fn updates(&self, sent: &mut SentMembers) -> Result<Updates<'a>> {
+    /// The rooms that are `unflagged` get an entry in any case.
+    fn updates(&self, unflagged: Vec<&'a RoomId>, sent: &mut SentMembers) -> Result<Updates<'a>> {
         let (notifications, Ask { session, since, .. }) = (&self.sources.notifications, self.ask);
-        let mut recounted =
-            recounts::rooms(notifications, self.snapshot, &session.user_id, *since)?;
-        let rooms = self.rooms_to_visit(&recounted);
-        recounted.extend(self.recounted(&rooms)?);
+        let mut due = recounts::rooms(notifications, self.snapshot, &session.user_id, *since)?;
+        due.extend(unflagged);
+        let rooms = self.rooms_to_visit(&due);
+        due.extend(self.recounted(&rooms)?);
         let visit = |room: &'a UserRoom| -> Result<_> {
             let id = &*room.record.room_id;
             let (now, mut sent) = (self.snapshot.now, sent.in_room(id));
@@ -171,7 +177,7 @@ impl<'a> Answer<'a> {
             let is_behind = ask.is_lost() || ask.position() != self.ask.position();
             let extras = |is_new| {
                 let mut extras = self.extras(id, is_new || is_behind)?;
-                extras.has_new_counts |= recounted.contains(id);
+                extras.is_due |= due.contains(id);
                 Ok(extras)
             };
             let update = RoomUpdate::of(room, &ask, now, &self.ignored, &mut sent, extras)?;
@@ -205,7 +211,7 @@ impl<'a> Answer<'a> {
         Ok(Extras {
             account_data: filtered_in(id, account_data, &filter.account_data),
             ephemeral: filtered_in(id, ephemeral, &filter.ephemeral),
-            has_new_counts,
+            is_due: has_new_counts,
             ..Extras::default()
         })
     }

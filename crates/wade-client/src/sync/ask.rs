@@ -17,7 +17,7 @@ use wade_store::{Store, StreamPosition, change_index::Cursor};
 use super::required_state::RequiredState;
 use crate::{
     filters::Filters,
-    reading::{Format, Since, Unsent},
+    reading::{Flagged, Format, Since, Unsent},
     session::Session,
 };
 
@@ -34,6 +34,7 @@ pub(super) struct Ask {
     /// As in [`Since`].
     pub lazy_until: Option<StreamPosition>,
     pub unsent: Unsent,
+    pub flagged: Flagged,
     /// Where a sliding sync stood when we forgot what it had been sent. It may have the room from then.
     pub forgotten_at: Option<StreamPosition>,
     /// Where a sliding sync went past a withdrawal in the room without being told of it.
@@ -47,6 +48,8 @@ pub(super) struct Ask {
     /// Only sliding sync narrows the state in this way.
     pub required_state: Option<Arc<RequiredState>>,
     pub full_state: bool,
+    /// In a room with more members than this, the client is given the [moderators](super::moderators).
+    pub crowd_above: Option<u32>,
     pub style: Style,
     /// How long the answer may wait for news.
     pub timeout: Duration,
@@ -106,11 +109,13 @@ impl Ask {
             latest_date: token.map_or(0, |it| it.latest_date),
             lazy_until: token.and_then(|it| it.lazy_until),
             unsent,
+            flagged: Flagged::split_off(request.since.as_deref().unwrap_or_default()).1,
             forgotten_at: None,
             untold_after: None,
             expands_timeline: false,
             lacks_sticky_events: false,
             required_state: None,
+            crowd_above: None,
             style,
             timeout,
         })
@@ -135,11 +140,13 @@ impl Ask {
             filter,
             format: Format::default(),
             required_state: Some(required_state),
+            crowd_above: None,
             full_state: false,
             after_loss: None,
             latest_date: 0,
             lazy_until: None,
             unsent: Unsent::default(),
+            flagged: Flagged::default(),
             forgotten_at: None,
             untold_after: None,
             expands_timeline: false,

@@ -18,7 +18,6 @@ use wade_store::{
 
 use crate::session::Session;
 
-#[derive(Clone)]
 pub(crate) struct EncryptionSync {
     device_lists: DeviceLists,
     one_time_keys: OneTimeKeys,

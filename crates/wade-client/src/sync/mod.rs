@@ -17,6 +17,7 @@ mod held_back;
 mod hidden_stay;
 mod lazy_devices;
 mod lost;
+mod moderators;
 mod outside;
 mod presence;
 mod receipts;
@@ -51,24 +52,28 @@ pub(crate) use self::{
 };
 use crate::{filters::Filters, session::Session};
 
+type Services =
+    (Store, Filters, Poller, SentMembersCache, (LazyDevices, Arc<crate::Settings>), Arc<Sources>);
+
 pub(crate) async fn sync(
-    (store, filters, poller, cache, lazy_devices, sources): (
-        Store,
-        Filters,
-        Poller,
-        SentMembersCache,
-        LazyDevices,
-        Sources,
-    ),
+    (store, filters, poller, cache, (lazy_devices, settings), sources): Services,
     session: Session,
     request: Request,
     incoming: Incoming,
 ) -> Result<JsonStream> {
     let presence = request.set_presence.clone();
-    let ask = Arc::new(Ask::parse(&store, &filters, session, request, &incoming).await?);
+    // The request's head is dropped here, since it keeps one of the connection's buffers.
+    let ask = Box::pin(async move {
+        let ask = Ask::parse(&store, &filters, session, request, &incoming).await?;
+        Result::<_>::Ok(Arc::new(Ask {
+            crowd_above: Some(settings.max_members_for_browsers),
+            ..ask
+        }))
+    });
+    let ask = ask.await?;
     let Session { user_id, device_id, .. } = &ask.session;
     lazy_devices.record_sync(&ask.session, ask.is_lazy());
-    let _syncing = sources.presence.syncing(user_id, device_id, presence).await?;
+    let _syncing = Box::pin(sources.presence.syncing(user_id, device_id, presence)).await?;
     if ask.since.is_none() {
         poller.wait_for_catch_up(user_id).await?;
     } else if ask.is_lost() {
@@ -84,11 +89,12 @@ pub(crate) async fn sync(
         let (asked, sources, mut sent) = (ask.clone(), sources.clone(), sent.clone());
         let read = move |store: &Store, snapshot: &Snapshot| {
             let response = answer::answer(store, &sources, snapshot, &asked, &mut sent)?;
-            Ok((response.is_empty(), response.into_body()?, snapshot.cursor, sent))
+            let is_empty = response.is_empty() && response.next_batch.flagged == asked.flagged;
+            Ok((is_empty, response.into_body()?, snapshot.cursor, sent))
         };
         let (is_empty, body, next_batch, sent) = match std::mem::take(&mut is_due) {
             true => poll.now(seen, read).await?,
-            false => poll.next(seen, read).await?,
+            false => poll.next_or(seen, |rooms| ask.flagged.until_one_ends(rooms), read).await?,
         };
         if !is_empty || poll.has_expired() {
             cache.keep(&ask.session, next_batch, sent);

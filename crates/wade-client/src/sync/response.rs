@@ -14,14 +14,14 @@ use super::{
     encryption::{KeysSection, ToDeviceSection},
     summary::Summary,
 };
-use crate::reading::{ClientEvent, Listing, Since, Token, stream};
+use crate::reading::{ClientEvent, Flagged, Listing, Since, Token, stream};
 
 /// An answer with more events than this is written while it is sent.
 const MAX_EVENTS_AT_ONCE: usize = 256;
 
 #[derive(Serialize)]
 pub(super) struct Response {
-    pub next_batch: Since,
+    pub next_batch: NextBatch,
     /// A client that reads this drops its rooms, and with them whatever no server knows any more.
     #[serde(
         rename = "org.riverbendcommons.lost_token",
@@ -37,6 +37,17 @@ pub(super) struct Response {
     pub keys: KeysSection,
 }
 
+pub(super) struct NextBatch {
+    pub since: Since,
+    pub flagged: Flagged,
+}
+
+impl Serialize for NextBatch {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&format_args!("{}{}", self.since, self.flagged))
+    }
+}
+
 impl Response {
     /// Whether it has no news, so that a client would rather go on waiting.
     pub(super) fn is_empty(&self) -> bool {
@@ -45,7 +56,7 @@ impl Response {
             && self.presence.is_empty()
             && self.to_device.events.is_empty()
             && self.keys.device_lists.is_empty()
-            && self.next_batch.unsent.is_empty()
+            && self.next_batch.since.unsent.is_empty()
     }
 
     /// This blocks.
@@ -143,14 +154,14 @@ pub(super) struct Extras {
     pub unread_notifications: Option<Counts>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub unread_thread_notifications: BTreeMap<OwnedEventId, Counts>,
-    /// The user's own receipt changes the counts, even if the filter leaves the receipt out.
+    /// Whether the counts or the flag of an interim state have changed, which no event need show.
     #[serde(skip)]
-    pub has_new_counts: bool,
+    pub is_due: bool,
 }
 
 impl Extras {
     pub(super) fn is_empty(&self) -> bool {
-        self.account_data.is_empty() && self.ephemeral.is_empty() && !self.has_new_counts
+        self.account_data.is_empty() && self.ephemeral.is_empty() && !self.is_due
     }
 }
 

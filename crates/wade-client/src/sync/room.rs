@@ -196,7 +196,9 @@ impl<'a> Joined<'a> {
         let mut entry = window.entry(timeline, state, withdrawn, now)?;
         // In a time that was lost with a disk, any room may have been.
         let was_partial = at_since.is_some_and(|mark| mark.state.is_partial()) || ask.is_lost();
-        entry.partial_state = entry.partial_state.or(was_partial.then_some(false));
+        // A room that the user has left has no entries, so it may have become full unannounced.
+        let is_owed = was_partial || is_return && ask.withdrawals_after().is_some();
+        entry.partial_state = entry.partial_state.or(is_owed.then_some(false));
         entry.interim_state = window.viewer.view.status().is_interim();
         (entry.summary, entry.extras) = (summary, extras);
         entry.sticky.0.events = window

@@ -5,7 +5,6 @@ use wade_push::Notifications;
 
 use super::EncryptionSync;
 
-#[derive(Clone)]
 pub(crate) struct Sources {
     pub encryption: EncryptionSync,
     pub notifications: Notifications,

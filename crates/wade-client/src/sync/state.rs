@@ -55,6 +55,9 @@ impl StateUpdate {
                 *sent = SentInRoom::default();
                 wanted.push(Slot::member(&ask.session.user_id));
             }
+            if !is_comparable || ask.full_state || plan.changes_settings() {
+                wanted.extend(super::moderators::of_a_crowd(window)?);
+            }
             plan.add_members(wanted, sent)?;
         }
         plan.finish()
@@ -98,6 +101,12 @@ impl<'w> Plan<'w> {
             events: Vec::new(),
             removed: BTreeMap::new(),
         })
+    }
+
+    /// Whether the client is told of any state but members, such as a promotion.
+    fn changes_settings(&self) -> bool {
+        let in_timeline = self.timeline.entries.iter().filter_map(|entry| entry.event.slot());
+        self.events.iter().map(|(slot, _)| *slot).chain(in_timeline).any(|slot| !slot.is_member())
     }
 
     fn add_changes(&mut self, base: State, scope: Prefix) -> Result<()> {

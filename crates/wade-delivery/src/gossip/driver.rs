@@ -16,7 +16,7 @@ use tokio::{
     task::{AbortHandle, Id, JoinSet},
     time,
 };
-use wade_protocol::gossip::Role;
+use wade_protocol::gossip::{Format, Role};
 use wade_rooms::Room;
 use wade_tasks::spawn_worker;
 
@@ -46,6 +46,7 @@ pub(super) enum Input {
     Asked {
         server: OwnedServerName,
         role: Role,
+        format: Format,
         place: OwnedSemaphorePermit,
         answer: oneshot::Sender<mpsc::Receiver<Bytes>>,
     },
@@ -110,27 +111,27 @@ impl Driver {
             let choice_due = self.neighbours.next_choice().filter(|_| self.takes_part());
             let retry_due = self.tail.is_anyone_behind().then_some(self.written + RETRY);
             tokio::select! {
-                           Ok(()) = status.changed(), if self.write_due.is_none() => {
-                               match self.room.lag().lasts_until() {
-                                   Some(_) => self.neighbours.stir_while_behind(Instant::now()),
-                                   None => self.neighbours.stir(Instant::now()),
-                               }
-                               self.write_due = Some(self.written + SHORTEST_FRAME);
-                           }
-                           Some(input) = inbox.recv() => self.handle(input),
-                           Some(Ok((task, server))) = self.tasks.join_next_with_id() => self.ended(task, &server),
-                           Some(()) = at(self.write_due.or(retry_due)) => {
-                               status.mark_unchanged();
-                               self.write().await;
-                               let most = *self.places.borrow();
-            self.count_places(most);
-                           }
-                           Some(()) = at(choice_due) => self.choose(),
-                           _ = heartbeat.tick() => {
-                               self.tail.beat();
-                               self.count_places(usize::MAX);
-                           }
-                       }
+                Ok(()) = status.changed(), if self.write_due.is_none() => {
+                    match self.room.lag().lasts_until() {
+                        Some(_) => self.neighbours.stir_while_behind(Instant::now()),
+                        None => self.neighbours.stir(Instant::now()),
+                    }
+                    self.write_due = Some(self.written + SHORTEST_FRAME);
+                }
+                Some(input) = inbox.recv() => self.handle(input),
+                Some(Ok((task, server))) = self.tasks.join_next_with_id() => self.ended(task, &server),
+                Some(()) = at(self.write_due.or(retry_due)) => {
+                    status.mark_unchanged();
+                    self.write().await;
+                    let most = *self.places.borrow();
+                    self.count_places(most);
+                }
+                Some(()) = at(choice_due) => self.choose(),
+                _ = heartbeat.tick() => {
+                    self.tail.beat();
+                    self.count_places(usize::MAX);
+                }
+            }
             self.tidy();
         }
     }
@@ -152,10 +153,10 @@ impl Driver {
     fn handle(&mut self, input: Input) {
         let now = Instant::now();
         match input {
-            Input::Asked { server, role, place, answer } => {
+            Input::Asked { server, role, format, place, answer } => {
                 let is_host = self.neighbours.is_host(&server);
                 if is_host || role == Role::Guest && self.neighbours.admit(now, &server) {
-                    answer.send(self.tail.open(server.clone(), place)).ok();
+                    answer.send(self.tail.open(server.clone(), format, place)).ok();
                     self.write_due = Some(now);
                     if !is_host {
                         self.follow(server, Role::Host);

@@ -2,7 +2,7 @@
 //!
 //! Whatever has to wait, waits here, so that a neighbour can hold up nothing but its own stream.
 
-use std::{mem, pin::pin, sync::Arc, time::Duration};
+use std::{borrow::Cow, mem, pin::pin, sync::Arc, time::Duration};
 
 use futures_util::stream;
 use parking_lot::Mutex;
@@ -10,7 +10,7 @@ use ruma::{OwnedServerName, ServerName};
 use tokio::{sync::mpsc, time::Instant};
 use wade_graph::{Body, Unverified};
 use wade_keys::{KeyNeed, Route, WayIn, verify::parse};
-use wade_protocol::gossip::{Request, Role};
+use wade_protocol::gossip::{Format, Request, Role};
 use wade_resync::failure::{Failure, Result};
 use wade_rooms::Room;
 use wade_tasks::spawn;
@@ -19,10 +19,11 @@ use super::{
     Parts,
     driver::{HEARTBEAT_EVERY, Input},
     intake::Intake,
-    read_ahead::ReadAhead,
+    packing::Cited,
+    read_ahead::{self, ReadAhead},
     seen::Print,
     strangers::Strangers,
-    wire::{Message, Reader},
+    wire::{Garbled, Message, Reader},
 };
 
 /// A cold request that has the other side fetch our key is six round trips.
@@ -46,7 +47,7 @@ impl Link {
     /// Reads until the stream fails or ends.
     pub(super) async fn follow(&self, role: Role) -> Result<()> {
         let (neighbour, transport) = (&self.neighbour, &self.parts.peer_clients.transport);
-        let request = Request::new(self.room.id().to_owned(), role);
+        let request = Request::new(self.room.id().to_owned(), role).asking_for(Format::Packed);
         let answer = transport.listen(neighbour, request, BEGINNING, SILENCE).await;
         let answer = answer.map_err(Failure::at(neighbour))?;
         let chunks = pin!(stream::unfold(answer, async |mut answer| {
@@ -56,15 +57,27 @@ impl Link {
 
         let (mut reader, mut has_begun, mut paid_until) =
             (Reader::default(), false, Instant::now());
-        let mut skipped = None;
+        let (mut skipped, mut cited) = (None, Cited::default());
+        let garbled = |error: Garbled| Failure::bad_answer(neighbour, error);
         while let Some(chunk) = stream.chunk().await.map_err(Failure::at(neighbour))? {
             if !mem::replace(&mut has_begun, true) {
                 self.driver.send(Input::Began(neighbour.clone())).await.ok();
             }
-            let mut pdus = Vec::new();
-            for message in reader.feed(&chunk).map_err(|e| Failure::bad_answer(neighbour, e))? {
+            let (mut pdus, mut unpacked) = (Vec::new(), 0);
+            for message in reader.feed(&chunk).map_err(garbled)? {
                 match message {
-                    Message::Pdu(json) => pdus.push(json),
+                    Message::Pdu(json) => pdus.push(json.into()),
+                    Message::Packed(bytes) => {
+                        let json =
+                            cited.read(&bytes, self.room.id()).ok_or(Garbled).map_err(garbled)?;
+                        unpacked += json.len();
+                        pdus.push(json.into());
+                        // A neighbour can make its bytes unpack to forty times as many.
+                        if unpacked > read_ahead::MAX_BYTES {
+                            stream.during(self.take(mem::take(&mut pdus))).await?;
+                            unpacked = 0;
+                        }
+                    }
                     Message::Skipped(from) => skipped = Some(from),
                     Message::Heads(heads) => {
                         stream.during(self.take(mem::take(&mut pdus))).await?;
@@ -87,12 +100,12 @@ impl Link {
         Ok(())
     }
 
-    async fn take(&self, pdus: Vec<&str>) -> Result<()> {
+    async fn take(&self, pdus: Vec<Cow<'_, str>>) -> Result<()> {
         let mut copies = Vec::new();
         for json in pdus {
-            let print = Print::of(json);
+            let print = Print::of(&json);
             let is_new = !self.intake.has_seen(print);
-            copies.push((print, is_new.then(|| self.parse(json)).transpose()?));
+            copies.push((print, is_new.then(|| self.parse(&json)).transpose()?));
         }
         let events = copies.iter().filter_map(|(_, event)| event.as_ref());
         self.find_keys(events.flat_map(KeyNeed::of).collect()).await;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures_util::{Stream, StreamExt};
 
 /// About a second of the peak. Beyond it the neighbour has to wait.
-const MAX_BYTES: usize = 384 << 10;
+pub(super) const MAX_BYTES: usize = 384 << 10;
 
 pub(super) struct ReadAhead<S, E> {
     stream: S,

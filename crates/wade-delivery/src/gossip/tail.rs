@@ -1,18 +1,19 @@
 //! Writing the end of a room's log to the neighbours that read it.
 
-use std::{collections::HashMap, ops::Range, sync::Arc};
+use std::{cell::OnceCell, collections::HashMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use ruma::{OwnedServerName, ServerName, events::TimelineEventType};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
-use wade_graph::Event;
+use wade_graph::{Event, PackedPdu};
 use wade_keys::KeyRing;
-use wade_protocol::Extension;
+use wade_protocol::{Extension, gossip::Format};
 use wade_resync::peer_client::MAX_HEADS;
 use wade_rooms::{LogIndex, Outgoing, Result, Room, View};
 
 use super::{
+    packing::{Cited, pack},
     seen::{Print, Seen},
     wire::{HEARTBEAT, Message},
 };
@@ -39,16 +40,26 @@ pub(super) struct Tail {
 
 struct Reader {
     frames: mpsc::Sender<Bytes>,
+    progress: Progress,
+    _place: OwnedSemaphorePermit,
+}
+
+/// What a reader has been sent.
+#[derive(Clone)]
+struct Progress {
     /// It has missed something, and is owed our heads before anything else.
     is_behind: bool,
     /// It has been told of the log up to here. `None` until it has had our heads.
     told_until: Option<LogIndex>,
-    _place: OwnedSemaphorePermit,
+    /// `None` if it reads only JSON.
+    cited: Option<Cited>,
 }
 
 /// What one reader is to get.
 struct Portion {
     frame: Vec<u8>,
+    /// As it will be once the reader has that frame.
+    cited: Option<Cited>,
     is_last: bool,
 }
 
@@ -61,10 +72,13 @@ impl Tail {
     pub(super) fn open(
         &mut self,
         server: OwnedServerName,
+        format: Format,
         _place: OwnedSemaphorePermit,
     ) -> mpsc::Receiver<Bytes> {
         let (frames, stream) = mpsc::channel(MAX_UNSENT_FRAMES);
-        self.readers.insert(server, Reader { frames, is_behind: true, told_until: None, _place });
+        let cited = (format == Format::Packed).then(Cited::default);
+        let progress = Progress { is_behind: true, told_until: None, cited };
+        self.readers.insert(server, Reader { frames, progress, _place });
         stream
     }
 
@@ -80,7 +94,7 @@ impl Tail {
     }
 
     pub(super) fn is_anyone_behind(&self) -> bool {
-        self.readers.values().any(|reader| reader.is_behind)
+        self.readers.values().any(|reader| reader.progress.is_behind)
     }
 
     pub(super) fn beat(&self) {
@@ -95,7 +109,7 @@ impl Tail {
 
     /// For what nobody would miss.
     fn tell_all(&self, frame: Bytes) {
-        for reader in self.readers.values().filter(|reader| !reader.is_behind) {
+        for reader in self.readers.values().filter(|reader| !reader.progress.is_behind) {
             reader.frames.try_send(frame.clone()).ok();
         }
     }
@@ -103,40 +117,43 @@ impl Tail {
     /// Brings the readers up to date. Gives those whose streams have ended because the room is no
     /// longer open to them.
     pub(super) async fn write(&mut self) -> Result<Vec<OwnedServerName>> {
+        // The operator may have denied a server since its stream began. It is then as if it had hung up.
+        let denied = self.readers.iter_mut().filter(|(it, _)| !self.room.federates_with(it));
+        denied.for_each(|(_, reader)| reader.frames = mpsc::channel(1).0);
         if self.readers.is_empty() {
             self.end = self.room.status().log_end;
             return Ok(Vec::new());
         }
-        let readers = self.readers.iter().map(|(s, r)| (s.clone(), r.is_behind, r.told_until));
+        let readers = self.readers.iter().map(|(server, it)| (server.clone(), it.progress.clone()));
         let readers = Vec::from_iter(readers);
         let (start, keys, seen) = (self.end, self.keys.clone(), self.seen.clone());
         let read = move |view: &View| -> Result<_> {
             let (status, mut portions) = (view.status(), Vec::new());
             let news = news(view, start..status.log_end, &keys, &seen)?;
-            for (server, is_behind, told_until) in readers {
+            for (server, Progress { is_behind, told_until, mut cited }) in readers {
                 let is_last = !view.is_open_to(&server)?;
                 let frame = match news.as_deref().filter(|_| !is_behind) {
-                    Some(news) if is_last => {
-                        frame(view, up_to_exit(news, &server), &server, &seen)?
+                    Some(news) => {
+                        let news = if is_last { up_to_exit(news, &server) } else { news };
+                        frame(view, news, &server, cited.as_mut(), &seen)?
                     }
-                    Some(news) => frame(view, news, &server, &seen)?,
                     None if is_last => Vec::new(),
                     None => heads(view, told_until)?,
                 };
-                portions.push((server, Portion { frame, is_last }));
+                portions.push((server, Portion { frame, cited, is_last }));
             }
             Ok((status.log_end, portions))
         };
         let (end, portions) = self.room.read(read).await?;
         self.end = end;
         let mut shut_out = Vec::new();
-        for (server, Portion { frame, is_last }) in portions {
-            if let Some(reader) = self.readers.get_mut(&server) {
+        for (server, Portion { frame, cited, is_last }) in portions {
+            if let Some(Reader { frames, progress, .. }) = self.readers.get_mut(&server) {
                 if !frame.is_empty() {
-                    reader.is_behind = reader.frames.try_send(frame.into()).is_err();
+                    progress.is_behind = frames.try_send(frame.into()).is_err();
                 }
-                if !reader.is_behind {
-                    reader.told_until = Some(end);
+                if !progress.is_behind {
+                    (progress.told_until, progress.cited) = (Some(end), cited);
                 }
             }
             shut_out.extend(is_last.then_some(server));
@@ -149,6 +166,7 @@ impl Tail {
 struct Item {
     print: Print,
     news: Outgoing,
+    packed: OnceCell<Option<PackedPdu>>,
 }
 
 /// `None` if there is too much.
@@ -174,7 +192,7 @@ fn news(
         let print = Print::of_event(news.event());
         let is_ours = news.event().sender().server_name() == view.status().us;
         from_elsewhere += usize::from(seen.lock().note(print).is_empty() && !is_ours);
-        items.push(Item { print, news });
+        items.push(Item { print, news, packed: OnceCell::new() });
     }
     let size: usize = items.iter().map(|item| item.news.event().size()).sum();
     Ok(Some(items).filter(|_| size <= MAX_BYTES && from_elsewhere <= MAX_FROM_ELSEWHERE))
@@ -191,12 +209,24 @@ fn up_to_exit<'a>(news: &'a [Item], server: &ServerName) -> &'a [Item] {
     &news[..news.iter().position(is_exit).map_or(0, |exit| exit + 1)]
 }
 
-fn frame(view: &View, news: &[Item], reader: &ServerName, seen: &Mutex<Seen>) -> Result<Vec<u8>> {
+fn frame(
+    view: &View,
+    news: &[Item],
+    reader: &ServerName,
+    mut cited: Option<&mut Cited>,
+    seen: &Mutex<Seen>,
+) -> Result<Vec<u8>> {
     let mut frame = Vec::new();
-    for Item { print, news } in news {
+    for Item { print, news, packed } in news {
         let has_it = seen.lock().came_from(*print, reader);
         if !has_it && let Some(event) = view.news_for(reader, news)? {
-            Message::Pdu(event.json().get()).write(&mut frame);
+            let write = |cited: &mut Cited| {
+                packed.get_or_init(|| pack(&event)).as_ref().map(|packed| cited.write(packed))
+            };
+            match cited.as_deref_mut().and_then(write) {
+                Some(bytes) => Message::Packed(bytes).write(&mut frame),
+                None => Message::Pdu(event.json().get()).write(&mut frame),
+            }
         }
     }
     Ok(frame)

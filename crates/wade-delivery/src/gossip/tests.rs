@@ -111,6 +111,7 @@ fn a_stream_reads_the_same_however_it_is_cut() {
         Message::Skipped(wade_rooms::LogIndex(7)),
         Message::Heads(vec!["$one".try_into().unwrap(), "$two".try_into().unwrap()]),
         Message::Pdu(r#"{"body":"größer\n"}"#),
+        Message::Packed((0..=255).chain([b'\r']).collect()),
         Message::Stranger(servers("stranger", 1).remove(0)),
     ];
     let mut stream = [HEARTBEAT, b"data: something that a later version says\n\n"].concat();

@@ -9,6 +9,7 @@
 //! and never what becomes of it.
 
 mod feeder;
+mod strain;
 
 use std::{
     collections::HashMap,
@@ -44,6 +45,14 @@ const NEAR_FOR_A_NEWCOMER: u64 = 10 * NEAR;
 /// Where depth has stopped growing, so many milliseconds count as a generation.
 const GENERATION_MS: u64 = 50;
 
+/// A transaction costs more than its events, and a server sends no other until it is answered. So a strained
+/// room answers one with fewer events than this only at its deadline, and the next then has more.
+const FEW: usize = 25;
+
+/// A room that is behind has each of hundreds of transactions sorted. Our users' reads, and the resync's,
+/// do not queue behind those.
+const SORTED_AT_ONCE: usize = 2;
+
 /// Clones share their rooms.
 #[derive(Clone)]
 pub(crate) struct Spool {
@@ -78,7 +87,7 @@ impl Spool {
         let shares = store.read(Store::spool_shares).await?;
         let next_number = shares.iter().map(|share| share.last_number + 1).max().unwrap_or(0);
         let spool = Self {
-            store,
+            store: store.with_own_reads(SORTED_AT_ONCE),
             usage: Charges(Arc::new(Usage::new(members::SPOOLED_BYTES).into())),
             next_number: Arc::new(next_number.into()),
             feeders: Arc::default(),
@@ -99,6 +108,11 @@ impl Spool {
         self.feeders.lock().get(room.id()).is_some_and(|feeder| feeder.has_more())
     }
 
+    /// Whether `room` is taking its spooled events as fast as it can, and that is slow.
+    pub(crate) fn strains(&self, room: &Room) -> bool {
+        self.feeders.lock().get(room.id()).is_some_and(|feeder| feeder.is_strained())
+    }
+
     /// Gives `room` the `events` that `origin` has pushed, now or later, and returns once they are on
     /// disk. If the room has not taken them by `deadline`, they are spooled wherever they belong.
     /// Gives those that are too old to keep.
@@ -113,7 +127,15 @@ impl Spool {
             return room.receive_transaction(events, origin.clone()).await;
         }
         let feeder = self.feeder(room);
-        let (ready, far_ahead) = split(room, &feeder, events).await?;
+        if let Some(deadline) = deadline.filter(|_| feeder.is_room_slow())
+            && self.put(room, events.clone(), origin).await?
+        {
+            if events.len() < FEW && feeder.is_strained() {
+                time::sleep_until(deadline).await;
+            }
+            return Ok(Vec::new());
+        }
+        let (ready, far_ahead) = split(&self.store, room, &feeder, events).await?;
         let mut too_old = Vec::new();
         if !ready.is_empty() {
             too_old = self.give_now(room, ready, origin, deadline).await?;
@@ -132,10 +154,6 @@ impl Spool {
         deadline: Option<Instant>,
     ) -> Result<Vec<OwnedEventId>> {
         let feeder = self.feeder(room);
-        let would_be_late = deadline.is_some() && feeder.is_room_slow();
-        if would_be_late && self.put(room, events.clone(), origin).await? {
-            return Ok(Vec::new());
-        }
         let (copy, copies, from) = (room.clone(), events.clone(), origin.clone());
         let mut taking = Box::pin(async move { copy.receive_transaction(copies, from).await });
         let overdue = pin!(OptionFuture::from(deadline.map(time::sleep_until)));
@@ -209,6 +227,7 @@ fn may_be_spooled(room: &Room, events: &[Verified], origin: &OwnedServerName) ->
 
 /// If `events` reach too far past the heads for their parents to be on the way, splits off those that lack one.
 async fn split(
+    store: &Store,
     room: &Room,
     feeder: &Arc<Feeder>,
     events: Vec<Verified>,
@@ -218,8 +237,9 @@ async fn split(
     if last <= feeder.known_reach() {
         return Ok((events, Vec::new()));
     }
-    let feeder = feeder.clone();
-    let sort = move |view: &View| {
+    let (feeder, room) = (feeder.clone(), room.clone());
+    let sort = move |_: &Store| {
+        let view = &room.view();
         let (mut ready, mut far_ahead) = (Vec::new(), Vec::new());
         let are_near = last <= feeder.reach(view)?;
         for event in events {
@@ -230,7 +250,7 @@ async fn split(
         }
         Ok((ready, far_ahead))
     };
-    room.read(sort).await
+    store.read(sort).await
 }
 
 fn has_its_parents(view: &View, event: &Pdu, earlier: &[Verified]) -> Result<bool> {

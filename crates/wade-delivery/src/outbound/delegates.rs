@@ -24,16 +24,19 @@ use std::{
 
 use futures_util::{
     FutureExt,
-    future::{BoxFuture, join_all},
+    future::{BoxFuture, OptionFuture, Shared, join_all},
 };
 use parking_lot::Mutex;
 use ruma::{OwnedRoomId, OwnedServerName, ServerName};
-use tokio::sync::mpsc;
-use wade_graph::Membership;
-use wade_keys::Witnesses;
+use tokio::{
+    sync::{mpsc, oneshot},
+    time,
+};
+use wade_graph::{Membership, Trust};
 use wade_net::Transport;
 use wade_protocol::delegation::Task;
 use wade_rooms::{LogIndex, Room, Status};
+use wade_tasks::{joined, spawn};
 
 use self::{
     assignment::{Assignment, Candidates, Lane},
@@ -78,6 +81,8 @@ struct RoomDelegates {
     lines: HashMap<OwnedServerName, Line>,
     /// How far along our log we have been each server's coordinator.
     shared_out: HashMap<OwnedServerName, LogIndex>,
+    /// Each ends when that newcomer's join is on its way.
+    joins: HashMap<OwnedServerName, Shared<BoxFuture<'static, ()>>>,
 }
 
 /// Events of one server, and who may carry them.
@@ -144,7 +149,7 @@ impl Delegates {
             stretch.readers.contains(server)
                 && status.destinations.owed(server, range.clone()).as_ref() == Some(range)
         };
-        let witnesses = witnesses_among(room, &roster.wade, is_entitled).await;
+        let witnesses = fit_to_carry(&stretch.witnesses, &roster, is_entitled);
         let coordinator = self.coordinator(room, &roster, &witnesses, peers.len());
 
         let mut runs = Vec::new();
@@ -157,6 +162,7 @@ impl Delegates {
                 self.room_delegates(room, |room_delegates| {
                     room_delegates.assignment.make_way_for(Instant::now(), sender, share)
                 });
+                drop(self.follow_join_of(room, sender));
             }
             let payload = run.iter().map(|event| (event.hash(), event.json().to_owned())).collect();
             let job = self.distribution(room, sender, payload, witnesses.clone(), is_entitled);
@@ -281,9 +287,11 @@ impl Delegates {
     ) -> BoxFuture<'static, Vec<Fate>> {
         let open = || Line::open(self.transport.urgent(), job.room.id(), delegate);
         let for_next_coordinator = matches!(task, Task::ShareOutAllBut(_)).then(|| task.clone());
+        let is_witness = job.entitled.witnesses.contains(delegate);
+        let trust = if is_witness { Trust::Vouched } else { Trust::Stranger };
         let report = self.room_delegates(&job.room, |RoomDelegates { lines, .. }| {
             lines.retain(|_, line| line.is_open());
-            lines.entry(delegate.clone()).or_insert_with(open).send(&job.payload, task)
+            lines.entry(delegate.clone()).or_insert_with(open).send(&job.payload, task, trust)
         });
         let (this, delegate) = (self.clone(), Arc::new(delegate.clone()));
         let outcome = async move {
@@ -316,6 +324,36 @@ impl Delegates {
         outcome.boxed()
     }
 
+    /// Ends once the join that we have taken from `sender`, if it is a newcomer, is on its way. Its messages
+    /// then go behind that, by the same delegates. Later joins need not be waited for, so the first call counts.
+    fn follow_join_of(
+        &self,
+        room: &Room,
+        sender: &ServerName,
+    ) -> OptionFuture<Shared<BoxFuture<'static, ()>>> {
+        let (inputs, id) = (self.inputs.clone(), room.id().to_owned());
+        let Status { outbox_end: end, destinations, .. } = room.status();
+        let follow = async move {
+            let (reply, may_follow) = oneshot::channel();
+            inputs.send(Input::Follow(id, end, reply)).await.ok();
+            time::timeout(load::TIMEOUT, may_follow).await.ok();
+        };
+        self.room_delegates(room, |RoomDelegates { assignment, joins, .. }| {
+            let is_new = |server: &ServerName| assignment.is_newcomer(Instant::now(), server);
+            joins.retain(|server, _| is_new(server) && destinations.contains(server));
+            let start = || joined(spawn(follow)).boxed().shared();
+            is_new(sender)
+                .then(|| joins.entry(sender.to_owned()).or_insert_with(start).clone())
+                .into()
+        })
+    }
+
+    async fn failing_peers(&self) -> HashSet<OwnedServerName> {
+        let (reply, failing) = oneshot::channel();
+        self.inputs.send(Input::Failing(reply)).await.ok();
+        failing.await.unwrap_or_default()
+    }
+
     /// Pushes `payload` ourselves, once.
     async fn push(
         &self,
@@ -335,11 +373,11 @@ impl Delegates {
 
 /// Only a witness may be a delegate, but for overflow. Any other member could join in order to take the
 /// content out of our events, or to sit on them.
-async fn witnesses_among(
-    room: &Room,
-    servers: &Servers,
+fn fit_to_carry<'a>(
+    witnesses: impl IntoIterator<Item = &'a OwnedServerName>,
+    roster: &Roster,
     is_entitled: impl Fn(&ServerName) -> bool,
 ) -> Servers {
-    let Ok(witnesses) = Witnesses::of(room).await else { return Servers::new() };
-    witnesses.all().filter(|&it| servers.contains(it) && is_entitled(it)).cloned().collect()
+    let is_fit = |&it: &&OwnedServerName| roster.wade.contains(it) && is_entitled(it);
+    witnesses.into_iter().filter(is_fit).cloned().collect()
 }

@@ -1,7 +1,7 @@
 //! Whose turn it is to be sent a transaction, and what goes into it.
 
 use std::{
-    collections::{BTreeSet, HashMap, VecDeque},
+    collections::{BTreeSet, HashMap, HashSet, VecDeque},
     mem,
     ops::Range,
     time::{Duration, Instant},
@@ -61,6 +61,16 @@ pub(super) enum Contents {
 }
 
 impl Contents {
+    /// Our own events cannot, nor a newcomer's that we carry, nor a conversation in a small room.
+    fn can_wait(&self, queue: Queue) -> bool {
+        match (self, queue) {
+            (_, Queue::Failing) => true,
+            (_, Queue::Close) | (Self::Own(_), _) => false,
+            (Self::Carried(shares), _) => !shares.iter().any(Share::is_urgent),
+            (Self::Edus, _) => true,
+        }
+    }
+
     /// About what the uplink must carry for it. A failing peer is unlikely to take anything.
     fn bytes(&self, queue: Queue) -> usize {
         let body = match self {
@@ -89,6 +99,8 @@ pub(super) struct Push {
     pub(super) contents: Contents,
     pub(super) caution: Option<Caution>,
     pub(super) bytes: usize,
+    /// Whether it gives way to our other work, if we are short of a core.
+    pub(super) can_wait: bool,
 }
 
 pub(super) struct Links {
@@ -156,6 +168,11 @@ impl Links {
         self.peers.get(name).is_some_and(|Peer { link, wronged, .. }| {
             link.is_failing() || wronged.is_some_and(|at| now < at + WRONG_REMEMBERED)
         })
+    }
+
+    pub(super) fn failing(&self) -> HashSet<OwnedServerName> {
+        let failing = self.peers.iter().filter(|(_, peer)| peer.link.is_failing());
+        failing.map(|(name, _)| name.clone()).collect()
     }
 
     pub(super) fn last_took(&self, name: &ServerName) -> Option<Duration> {
@@ -232,7 +249,8 @@ impl Links {
             }
             if let Some(contents) = peer.start(now, is_short, |room| owed(room, &name)) {
                 let (caution, bytes) = (peer.caution(now), contents.bytes(queue));
-                return Some(Push { peer: name, contents, caution, bytes });
+                let can_wait = contents.can_wait(queue);
+                return Some(Push { peer: name, contents, caution, bytes, can_wait });
             }
         }
     }

@@ -1,7 +1,7 @@
 //! Whom to send what, and when: delivery's logic, without a clock, a socket or a disk.
 
 use std::{
-    collections::{BTreeSet, HashMap, VecDeque},
+    collections::{BTreeSet, HashMap, HashSet, VecDeque},
     mem,
     ops::Range,
     time::{Duration, Instant},
@@ -54,6 +54,10 @@ pub(super) enum Input {
     /// The oldest open consignment has ended, with a fate for each of its peers.
     Consigned(OwnedRoomId, DelegatedRange, Vec<Fate>),
     Inquired(Subject, Range<OutboxIndex>, Finding),
+    /// Somebody's events are to follow a room's outbox, up to that place, on its way to the delegates.
+    Follow(OwnedRoomId, OutboxIndex, oneshot::Sender<()>),
+    /// Which peers have failed their last transaction?
+    Failing(oneshot::Sender<HashSet<OwnedServerName>>),
     /// The operator wants to know how things stand.
     Report(oneshot::Sender<PeerReports>),
     /// Somebody wants to know how much of a room's outbox may expire.
@@ -68,6 +72,8 @@ pub(super) enum Effect {
     Save(OwnedRoomId, Cursors),
     /// Report with [`Input::Consigned`].
     Consign(OwnedRoomId, DelegatedRange),
+    /// Answer an [`Input::Follow`], once the consignments so far are on their way.
+    LetFollow(oneshot::Sender<()>),
     /// Ask a peer whether it has a stretch, and report with [`Input::Inquired`].
     Inquire(Subject, Range<OutboxIndex>),
     /// A delegate has reported deliveries that it did not make.
@@ -90,6 +96,7 @@ struct Room {
     is_saving: bool,
     is_consigning: bool,
     consigned_at: Option<Instant>,
+    followers: Vec<(OutboxIndex, oneshot::Sender<()>)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -134,6 +141,12 @@ impl Machine {
                 self.links.report(now, &mut reports);
                 reply.send(reports).ok();
             }
+            Input::Follow(id, end, reply) => {
+                let new = || Room::new(&self.us, Cursors::default());
+                self.rooms.entry(id.clone()).or_insert_with(new).followers.push((end, reply));
+                self.review(now, &id, []);
+            }
+            Input::Failing(reply) => drop(reply.send(self.links.failing())),
             Input::FirstUndelivered(id, reply) => {
                 let first = self.rooms.get(&id).map(|room| room.outbox.first_undelivered());
                 reply.send(first.unwrap_or_default()).ok();
@@ -225,6 +238,9 @@ impl Machine {
                 }
             }
         }
+        let may_follow = |(end, _): &mut (_, _)| !room.is_consigning && *end <= room.outbox.end();
+        let followers = room.followers.extract_if(.., may_follow);
+        self.effects.extend(followers.map(|(_, reply)| Effect::LetFollow(reply)));
         if let Some(wait) = room.fallback.start_waiting(&room.outbox, &self.links) {
             self.chores.insert((now + wait, Chore::CheckEntries, id.clone()));
         }
@@ -314,6 +330,7 @@ impl Machine {
 impl Room {
     fn new(us: &OwnedServerName, cursors: Cursors) -> Self {
         let (outbox, fallback) = (Outbox::new(us.clone(), cursors), Fallback::default());
-        Self { outbox, fallback, is_saving: false, is_consigning: false, consigned_at: None }
+        let (is_saving, is_consigning, consigned_at, followers) = Default::default();
+        Self { outbox, fallback, is_saving, is_consigning, consigned_at, followers }
     }
 }

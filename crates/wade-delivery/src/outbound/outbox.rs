@@ -101,6 +101,10 @@ impl Outbox {
         self.is_small
     }
 
+    pub(super) fn end(&self) -> OutboxIndex {
+        self.news.end
+    }
+
     /// How many peers have a cursor.
     pub(super) fn peers(&self) -> usize {
         self.cursors.taken.len()

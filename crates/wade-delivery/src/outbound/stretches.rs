@@ -44,10 +44,10 @@ impl Stretch {
 }
 
 /// A stretch that delegates are to pass on, and which of its peers and of the possible delegates may read all of it.
-#[derive(Default)]
 pub(super) struct Delegable {
     pub(super) events: Vec<Disclosed>,
     pub(super) readers: HashSet<OwnedServerName>,
+    pub(super) witnesses: Servers,
 }
 
 #[derive(Clone)]
@@ -96,22 +96,18 @@ impl Stretches {
         DelegatedRange { range, peers }: &DelegatedRange,
         reserves: impl FnOnce() -> Servers,
     ) -> Result<Delegable> {
-        let stretch = self.get(room, range.clone()).await?;
         // Peers that are behind are each at a place of their own, so there may be dozens of stretches at once.
-        let witnesses = Witnesses::of(room).await?;
+        let (stretch, witnesses) =
+            tokio::try_join!(self.get(room, range.clone()), Witnesses::of(room))?;
         let is_anothers = |it: &Outgoing| it.event().sender().server_name() != room.status().us;
         let reserves = stretch.events.iter().any(is_anothers).then(reserves).into_iter().flatten();
         let servers = Vec::from_iter(peers.iter().chain(witnesses.all()).cloned().chain(reserves));
         let sift = move |view: &View| {
-            let mut delegable = Delegable::default();
-            for server in servers.iter().filter(|it| view.status().destinations.contains(it)) {
-                let copies = stretch.events.iter().map(|news| view.news_for(server, news));
-                if let Some(events) = copies.collect::<Result<_>>()? {
-                    delegable.events = events;
-                    delegable.readers.insert(server.clone());
-                }
-            }
-            Ok(delegable)
+            let is_member = |server: &OwnedServerName| view.status().destinations.contains(server);
+            let mut readers = servers.into_iter().filter(is_member).collect();
+            let copies = stretch.events.iter().map(|news| view.news_for_all(&mut readers, news));
+            let events = copies.collect::<Result<Option<_>>>()?.unwrap_or_default();
+            Ok(Delegable { events, readers, witnesses: witnesses.all().cloned().collect() })
         };
         room.read(sift).await
     }

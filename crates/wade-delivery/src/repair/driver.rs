@@ -46,7 +46,7 @@ pub(super) struct Driver {
 impl Driver {
     pub(super) fn spawn(room: Room, shared: Arc<Shared>) -> mpsc::Sender<PeersClaim> {
         let (handle, claims) = mpsc::channel(MAX_FOLLOWING);
-        let machine = Machine::new(Instant::now(), rand::random());
+        let machine = Machine::new(Instant::now(), shared.epoch, rand::random());
         spawn_worker("merging forks", merge::merge_lasting_forks(room.clone(), shared.clone()));
         spawn_worker("merging crowds", merge::merge_crowds(room.clone()));
         spawn_worker("keys of forgeries", seek_keys_of_forgeries(room.clone(), shared.clone()));
@@ -78,7 +78,7 @@ impl Driver {
                     last = now;
                     // After a rejoin, plain peers are left alone for as long as after a first join.
                     if before.participation() != end.participation() {
-                        self.machine = Machine::new(Instant::now(), rand::random());
+                        self.machine = Machine::new(Instant::now(), self.shared.epoch, rand::random());
                     }
                     let is_comparable = status.borrow().is_comparable();
                     if !mem::replace(&mut was_comparable, is_comparable) {

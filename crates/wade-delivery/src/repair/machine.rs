@@ -113,11 +113,12 @@ struct Rota {
 
 impl Machine {
     /// `phase` is drawn from 0 to 1, so that servers with small shares do not all pay at once.
-    pub(super) fn new(now: Instant, phase: f64) -> Self {
-        let rota = |pauses| Rota { schedule: Schedule::new(pauses, now), had_turn: HashSet::new() };
+    /// Rooms with the same `epoch` have their rounds with Wade servers together, once they are quiet.
+    pub(super) fn new(now: Instant, epoch: Instant, phase: f64) -> Self {
+        let rota = |schedule| Rota { schedule, had_turn: HashSet::new() };
         Self {
-            wade: rota(SHORTEST_PAUSE..=LONGEST_PAUSE),
-            plain: rota(RIPENING..=LONGEST_PLAIN_PAUSE),
+            wade: rota(Schedule::new(SHORTEST_PAUSE..=LONGEST_PAUSE, now).in_step_with(epoch)),
+            plain: rota(Schedule::new(RIPENING..=LONGEST_PLAIN_PAUSE, now)),
             wade_rounds: 0,
             owed: phase,
             ripening: VecDeque::new(),

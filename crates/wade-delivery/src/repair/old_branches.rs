@@ -23,7 +23,6 @@ use wade_tasks::Backoff;
 
 use super::round::Round;
 
-const MOST_FETCHED: usize = 8;
 /// To recover an event takes seconds, so it is worth this long to find that there is no need.
 const TIME_TO_TRACE: Duration = Duration::from_millis(1500);
 const BETWEEN_QUESTIONS: Backoff =
@@ -67,7 +66,7 @@ impl Round {
         let (all, lacking) = self.room.read(move |view| sort(view, heads)).await?;
         let (peer, mut old) = (self.source(&self.peer), OldHeads { all, lost: Vec::new() });
         let fetch = |head| peer.ask(Question::Event(head, Copies::Any));
-        let answers = join_all(lacking.into_iter().take(MOST_FETCHED).map(fetch)).await;
+        let answers = join_all(lacking.into_iter().map(fetch)).await;
         for event in answers.into_iter().flatten().flat_map(|answer| answer.events) {
             if boundary.is_after(&event) {
                 old.all.push(Pdu::clone(&event));

@@ -80,11 +80,14 @@ impl Round {
     }
 
     /// Waits for what is on its way, and says whether one of `heads`, or a parent that was missing,
-    /// has still not arrived. Otherwise we have it all and are only slow to add it to the graph, and
-    /// a pull would bring the same events again.
+    /// has still not arrived. Otherwise we have it all and are only slow to take it from the spool or to add it
+    /// to the graph, and a pull would bring the same events again.
     pub(super) async fn fails_to_come(&self, heads: &[OwnedEventId]) -> Result<bool> {
         let (missing_before, heads) = (self.room.status().missing, heads.to_vec());
         self.let_streams_deliver().await;
+        if self.shared.inbox.spool.strains(&self.room) {
+            return Ok(false);
+        }
         let look = move |view: &View| {
             let mut lacks = view.status().missing.iter().any(|(id, missing)| {
                 missing.needed_as == NeededAs::Parent && missing_before.contains_key(id)

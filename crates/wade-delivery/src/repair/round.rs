@@ -22,6 +22,7 @@ use wade_rooms::{
 
 use super::{
     Shared,
+    head_digests::is_level,
     machine::{Outcome, RoundKind},
 };
 use crate::transaction::{MAX_PDUS, Transaction, says_busy};
@@ -69,6 +70,9 @@ impl Round {
                 // A plain peer shows its heads only to a server with a member.
                 return self.introduce().await.map(|()| Outcome::Level);
             }
+        }
+        if kind == RoundKind::Compare && is_level(&self.shared, &self.room, &self.peer).await {
+            return Ok(Outcome::Level);
         }
         let outcome = self.compare(kind).await;
         let is_refused =

@@ -28,7 +28,7 @@ impl Bench {
         let (wade, plain) = (servers("wade", wade), servers("plain", plain));
         let peers = Peers { wade, plain, ..Peers::default() };
         let now = Instant::now();
-        let mut bench = Self { machine: Machine::new(now, phase), now, peers };
+        let mut bench = Self { machine: Machine::new(now, now, phase), now, peers };
         bench.give(Input::Grew(LogIndex(1)));
         bench
     }
@@ -79,6 +79,20 @@ fn a_silent_room_costs_next_to_nothing_and_news_wakes_it() {
 
     bench.give(Input::Grew(LogIndex(2)));
     assert!(!bench.pass(SHORTEST_PAUSE, Some(Outcome::Level)).is_empty());
+}
+
+#[test]
+fn quiet_rooms_have_their_rounds_at_the_same_few_moments() {
+    let (epoch, mut moments) = (Instant::now(), HashSet::new());
+    for room in 0..1000 {
+        let now = epoch + room * Duration::from_millis(377);
+        let mut bench =
+            Bench { machine: Machine::new(now, epoch, 0.0), now, ..Bench::new(2, 0, 0.0) };
+        bench.pass(epoch + Duration::from_hours(1) - now, Some(Outcome::Level));
+        while bench.pass(bench.machine.next_due() - bench.now, Some(Outcome::Level)).is_empty() {}
+        moments.insert(bench.now);
+    }
+    assert!(moments.len() <= 10, "{} moments in five minutes", moments.len());
 }
 
 #[test]

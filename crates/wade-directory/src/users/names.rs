@@ -6,12 +6,14 @@ use serde::Deserialize;
 use wade_graph::{Entry, EventIndex, Membership, Pdu, Prefix, State};
 use wade_rooms::{Error, Result, View};
 
+use super::signature::Signature;
 use crate::cache::Weighed;
 
 #[derive(Default)]
 pub(super) struct Names {
     /// The state whose members these are.
     pub(super) state: State,
+    pub(super) signature: Signature,
     events: Vec<EventIndex>,
     /// A [`line`] for each of `events`.
     text: String,
@@ -19,7 +21,7 @@ pub(super) struct Names {
 
 impl Weighed for Names {
     fn bytes(&self) -> usize {
-        self.text.len() + size_of_val(self.events.as_slice())
+        size_of::<Self>() + self.text.len() + size_of_val(self.events.as_slice())
     }
 }
 
@@ -49,6 +51,7 @@ impl Names {
             Ok::<_, Error>(())
         })?;
         names.text.shrink_to_fit();
+        names.signature = Signature::of([&*names.text]);
         Ok((names, added.len()))
     }
 

@@ -17,6 +17,7 @@ use std::{
     time::Duration,
 };
 
+use futures_util::future::join_all;
 use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, UserId};
 use tokio::{
     sync::Notify,
@@ -37,6 +38,9 @@ use super::{
 
 /// The pause after the store has failed.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
+
+/// Their changes share a commit. With one each, announcements fall minutes behind when thousands log in.
+const USERS_AT_ONCE: usize = 32;
 
 /// Keeps the reminders after a start from crowding out room keys.
 const PAUSE_PER_REMINDER: Duration = Duration::from_millis(10);
@@ -172,11 +176,7 @@ impl Announcer {
             let mut due = BTreeMap::new();
             tokio::select! {
                 biased;
-                () = changed.notified() => {
-                    for user in self.store.read(Store::unannounced_device_lists).await? {
-                        self.announce(user, Occasion::Change).await?;
-                    }
-                }
+                () = changed.notified() => self.announce_changes().await?,
                 () = self.store.suspected_loss(), if !has_renewed => {
                     self.renew_all().await?;
                     // As if each were new, so that its members' lists are announced.
@@ -219,6 +219,16 @@ impl Announcer {
                 }
             }
         }
+    }
+
+    async fn announce_changes(&self) -> Result<()> {
+        let users = self.store.read(Store::unannounced_device_lists).await?;
+        for users in users.chunks(USERS_AT_ONCE) {
+            let each = users.iter().map(|user| self.announce(user.clone(), Occasion::Change));
+            // None is dropped for another's failure, since its commit would go unreported.
+            join_all(each).await.into_iter().collect::<Result<()>>()?;
+        }
+        Ok(())
     }
 
     async fn follow_room(&self, room: &Room, before: Option<&Seen>, now: &Seen) -> Result<()> {

@@ -26,7 +26,7 @@ pub(super) fn device_update(
         "stream_id": latest.version,
         "prev_id": previous,
     });
-    match store.device_identities(user)?.into_iter().find(|it| it.device_id == *device_id) {
+    match store.device_identities(&[user])?.into_iter().find(|it| it.device_id == *device_id) {
         None => content["deleted"] = true.into(),
         Some(device) => {
             if let Some(keys) = Signed::parse_if_any(device.keys.as_deref())? {

@@ -5,7 +5,7 @@ use serde::Serialize;
 use wade_http::{MatrixError, Result};
 use wade_store::Store;
 
-use super::{IdentityKeys, KeyQuery, KeysAnswer, UserKeys};
+use super::{IdentityKeys, KeyQuery, KeysAnswer, Names, UserKeys};
 use crate::{checks, device_lists::NO_SUCH_DEVICE, signed::Signed};
 
 /// The answer to the Server-Server API's `/user/devices`.
@@ -35,9 +35,9 @@ impl IdentityKeys {
         self.device_lists.add_reader(server, is_stranger, local.keys().cloned().collect()).await?;
         let answer = move |store: &Store| {
             let mut answer = KeysAnswer::default();
-            for (user, wanted) in local {
-                let keys = UserKeys::load_without_names(store, &user)?;
-                answer.add(user, keys, &wanted);
+            let users = Vec::from_iter(local.keys().map(|user| &**user));
+            for (user, keys) in UserKeys::load_each(store, &users, Names::Hidden)? {
+                answer.add(user.clone(), keys, &local[&user]);
             }
             Ok(answer)
         };
@@ -53,7 +53,7 @@ impl IdentityKeys {
         let answer = move |store: &Store| {
             // The version is read first. If the keys are newer, their announcement follows anyway.
             let stream_id = store.device_list_version(&user_id)?.version;
-            let mut keys = UserKeys::load_without_names(store, &user_id)?;
+            let mut keys = UserKeys::load(store, &user_id, Names::Hidden)?;
             let devices = store.devices(&user_id)?.into_iter().filter_map(|device| {
                 let keys = keys.devices.remove(&device.device_id)?;
                 Some(Device { device_id: device.device_id, keys: Some(keys) })

@@ -16,7 +16,12 @@ pub use self::{
     query::{KeyQuery, KeysAnswer},
     signatures::{SignatureFailures, SignedObjects},
 };
-use crate::{device_lists::DeviceLists, locks::UserLocks, peers::Peers, user_keys::UserKeys};
+use crate::{
+    device_lists::DeviceLists,
+    locks::UserLocks,
+    peers::Peers,
+    user_keys::{Names, UserKeys},
+};
 
 #[derive(Clone)]
 pub struct IdentityKeys {
@@ -34,6 +39,6 @@ impl IdentityKeys {
 
     async fn of_local(&self, user: &UserId) -> Result<UserKeys> {
         let user = user.to_owned();
-        self.store.read(move |store| UserKeys::load(store, &user)).await
+        self.store.read(move |store| UserKeys::load(store, &user, Names::Shown)).await
     }
 }

@@ -8,7 +8,7 @@ use wade_http::Result;
 use wade_limits::encryption as limits;
 use wade_store::Store;
 
-use super::{IdentityKeys, UserKeys};
+use super::{IdentityKeys, Names, UserKeys};
 use crate::{
     checks,
     peers::{ByUser, Failures},
@@ -52,17 +52,15 @@ impl IdentityKeys {
         let asker = asker.to_owned();
         let answer = move |store: &Store| {
             let mut answer = KeysAnswer { failures, ..KeysAnswer::default() };
-            for user in local.keys() {
-                found.insert(user.clone(), UserKeys::load(store, user)?);
-            }
+            let users = Vec::from_iter(local.keys().map(|user| &**user));
+            found.extend(UserKeys::load_each(store, &users, Names::Shown)?);
+            add_signatures_of(&asker, store, &mut found)?;
             for (user, wanted) in local.into_iter().chain(remote) {
                 let Some(mut keys) = found.remove(&user) else { continue };
                 if user == asker {
                     answer
                         .user_signing_keys
                         .extend(keys.user_signing.take().map(|key| (user.clone(), key)));
-                } else if let Some(master) = &mut keys.master {
-                    add_signature_of(&asker, store, &user, master)?;
                 }
                 answer.add(user, keys, &wanted);
             }
@@ -99,17 +97,15 @@ impl IdentityKeys {
     }
 }
 
-/// Adds `signer`'s signature to `user`'s master key, unless it was made on an earlier one.
-fn add_signature_of(
-    signer: &UserId,
-    store: &Store,
-    user: &UserId,
-    master: &mut Signed,
-) -> Result<()> {
-    if let Some(signed) = store.user_signature(signer, user)?
-        && master.signing_key().is_some_and(|(_, key)| key == signed.master_key)
-    {
-        master.add_signature(signer, &signed.key_id, &signed.signature);
+/// Adds `signer`'s signatures to the others' master keys, unless they were made on earlier ones.
+fn add_signatures_of(signer: &UserId, store: &Store, found: &mut ByUser<UserKeys>) -> Result<()> {
+    let others = found.iter().filter(|(user, keys)| **user != *signer && keys.master.is_some());
+    for (user, signed) in store.user_signatures(signer, others.map(|(user, _)| &**user))? {
+        if let Some(master) = found.get_mut(&user).and_then(|keys| keys.master.as_mut())
+            && master.signing_key().is_some_and(|(_, key)| key == signed.master_key)
+        {
+            master.add_signature(signer, &signed.key_id, &signed.signature);
+        }
     }
     Ok(())
 }

@@ -6,7 +6,7 @@ use ruma::{DeviceId, ID_MAX_BYTES, OwnedDeviceId, OwnedUserId, UserId};
 use serde_json::{json, value::RawValue};
 use wade_http::Result;
 use wade_limits::{Exceeded, encryption as limits};
-use wade_store::{Batch, Store};
+use wade_store::{Batch, Store, encryption::Inboxes};
 
 use crate::{json, peers::Peers};
 
@@ -32,6 +32,7 @@ pub(super) struct Deposits {
     pub overflow_bytes: usize,
     /// For each user, one of the devices that were addressed and do not exist.
     pub unknown: BTreeMap<OwnedUserId, OwnedDeviceId>,
+    inboxes: Inboxes,
     overflow: Option<Exceeded>,
     is_welcome_anywhere: bool,
 }
@@ -39,18 +40,18 @@ pub(super) struct Deposits {
 /// A recipient or a content that is malformed is passed over alone. Any member of a room can have
 /// clients address an odd device, and the others must get their keys all the same.
 pub(super) fn deposits(store: &Store, peers: &Peers, messages: &Messages<'_>) -> Result<Deposits> {
-    let (mut deposits, mut served) = (Deposits::default(), BTreeSet::new());
+    let mut users = BTreeSet::new();
+    json::each_field(messages.contents.get(), |user, _| {
+        users.extend(OwnedUserId::try_from(user).ok().filter(|it| peers.is_local(it)));
+        Ok(())
+    })?;
+    let mut unserved = store.device_ids(users.iter().map(|user| &**user))?;
+    let mut deposits = Deposits::default();
     json::each_field(messages.contents.get(), |user, contents| {
-        let user = <&UserId>::try_from(user).ok();
-        let Some(user) = user.filter(|it| peers.is_local(it) && !served.contains(*it)) else {
-            return Ok(());
-        };
-        let devices = store.devices(user)?.into_iter().map(|device| (device.device_id, None));
-        let (mut devices, mut for_all) = (BTreeMap::from_iter(devices), None);
-        if devices.is_empty() {
-            return Ok(());
-        }
-        served.insert(user.to_owned());
+        let Ok(user) = <&UserId>::try_from(user) else { return Ok(()) };
+        let Some(devices) = unserved.remove(user) else { return Ok(()) };
+        let mut devices = BTreeMap::from_iter(devices.into_iter().map(|device| (device, None)));
+        let mut for_all = None;
         json::each_field(contents.get(), |device, content| {
             if device == "*" {
                 for_all = Some(content);
@@ -70,6 +71,7 @@ pub(super) fn deposits(store: &Store, peers: &Peers, messages: &Messages<'_>) ->
         }
         for_all.map_or(Ok(()), |content| deposits.add(store, messages, user, &others, content))
     })?;
+    deposits.batch.add_to_device(std::mem::take(&mut deposits.inboxes));
     match deposits.overflow.take() {
         Some(refusal) if !deposits.is_welcome_anywhere => Err(refusal.into()),
         _ => Ok(deposits),
@@ -109,7 +111,7 @@ impl Deposits {
                 self.overflow_bytes += event.len() + full * limits::TO_DEVICE_ROW_BYTES;
             }
         }
-        self.batch.add_to_device(user, devices, &source, &event);
+        self.inboxes.add(user, devices, &source, &event);
         self.stored_bytes += event.len() + devices.len() * limits::TO_DEVICE_ROW_BYTES;
         self.copied_bytes += event.len() * devices.len();
         Ok(())

@@ -195,7 +195,7 @@ pub(crate) async fn backfill(
         }
         let (mut pdus, mut rejected, mut stateless) = (Vec::new(), Vec::new(), None);
         let (mut cited, mut lacking) = (BTreeSet::from_iter(from.iter().cloned()), Vec::new());
-        let (mut given, mut withholds_any) = (Vec::new(), false);
+        let (mut blank, mut withholds_any) = (Vec::new(), false);
         for event in walk_back(view, &from, HashSet::new(), limit)? {
             // What a page lacks, the peer takes for lost, and it goes on without.
             if view.is_withheld_for_now(server, &event)? {
@@ -215,7 +215,7 @@ pub(crate) async fn backfill(
             match copy {
                 Some(json) => {
                     pdus.push(json);
-                    given.push(event.id().to_owned());
+                    blank.extend(view.is_blank_for(server, &event)?.then(|| event.id().to_owned()));
                 }
                 None => lacking.push(event.id().to_owned()),
             }
@@ -233,7 +233,7 @@ pub(crate) async fn backfill(
             (us.server_name.clone(), MilliSecondsSinceUnixEpoch::now());
         Ok((
             backfill::Response { origin, origin_server_ts, pdus, rejected, lacking },
-            given,
+            blank,
             stateless,
             withholds_any,
         ))
@@ -246,9 +246,10 @@ pub(crate) async fn backfill(
         let server = origin.clone();
         room.read_between_commits(move |view| read(view, &server)).await?
     };
-    let (page, given, stateless, _) = read_limiter.in_turn(ReadKind::Small, read).await?;
+    let (page, blank, stateless, _) = read_limiter.in_turn(ReadKind::Small, read).await?;
+    // As a rule nothing waits from here on. No turn or budget would limit how many pages do.
     if let Some(room) = rooms.get(&room_id) {
-        refuse_blank(&blank_copies, &origin, &room, given).await?;
+        refuse_blank(&blank_copies, &origin, &room, blank).await?;
     }
     if let Some((room, event)) = rooms.get(&room_id).zip(stateless) {
         // The answer is the same if the disk is full.

@@ -14,11 +14,11 @@ const RETRY_AFTER: Duration = Duration::from_secs(10);
 pub(crate) async fn stream(
     (rooms, gossip): (Rooms, Gossip),
     Peer(origin): Peer,
-    Request { room_id, role, .. }: Request,
+    Request { room_id, role, format, .. }: Request,
 ) -> wade_http::Result<EventStream> {
     read_as_member(&rooms, &room_id, &origin, |_, _| Ok(())).await?;
     let room = rooms.get(&room_id).filter(|room| room.status().is_live());
     let room = room.ok_or_else(|| MatrixError::not_found("This server has left the room"))?;
-    let frames = gossip.admit(&room, origin, role).await;
+    let frames = gossip.admit(&room, origin, role, format).await;
     frames.map(EventStream).ok_or_else(|| MatrixError::limit_exceeded(RETRY_AFTER))
 }

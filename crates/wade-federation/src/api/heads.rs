@@ -2,13 +2,17 @@
 //!
 //! A server that was in the room can still catch up as far as the heads that show why it is out.
 
+use std::collections::HashSet;
+
 use rand::seq::IteratorRandom;
 use ruma::{OwnedEventId, ServerName};
-use wade_delivery::repair::{Claim, Repair};
+use wade_delivery::repair::{Claim, Repair, digest_for};
 use wade_graph::EventHash;
-use wade_protocol::{heads, missed};
+use wade_protocol::{head_digests, heads, missed};
 use wade_resync::peer_client::MAX_HEADS;
-use wade_rooms::{HeadStatus, JoinBoundary, LaggingPeer, LogIndex, Missed, Removal, Rooms, View};
+use wade_rooms::{
+    HeadStatus, JoinBoundary, LaggingPeer, LogIndex, Missed, Removal, Room, Rooms, View,
+};
 
 use super::{
     gate::read_until_removal,
@@ -64,6 +68,26 @@ pub(crate) async fn heads(
         repair.hint(room, origin, claim);
     }
     Ok(answer)
+}
+
+/// A room that the caller is not in is answered like one that differs, and costs no reading.
+pub(crate) async fn head_digests(
+    (rooms, read_limiter): (Rooms, ReadLimiter),
+    Peer(origin): Peer,
+    request: head_digests::Request,
+) -> wade_http::Result<head_digests::Response> {
+    let (mut level, mut seen) = (Vec::new(), HashSet::new());
+    for (place, (id, theirs)) in request.rooms.iter().enumerate().take(head_digests::MAX_ROOMS) {
+        let is_shared = |room: &Room| room.watch().borrow().destinations.contains(&origin);
+        let Some(room) = rooms.get(id).filter(|it| is_shared(it) && seen.insert(id)) else {
+            continue;
+        };
+        let server = origin.clone();
+        let read = room.read(move |view| digest_for(view, &server));
+        let ours = read_limiter.in_turn(ReadKind::Large, read).await;
+        level.extend(ours.is_ok_and(|ours| ours.as_ref() == Some(theirs)).then_some(place));
+    }
+    Ok(head_digests::Response { level })
 }
 
 /// It takes as much reading as one page of [`missed`]. It is `None` if `server` lacks more than that,

@@ -4,14 +4,12 @@ use std::{collections::HashSet, sync::Arc};
 
 use ruma::OwnedEventId;
 use serde::Deserialize;
-use wade_graph::{Event, GREATEST_DEPTH, Graph};
-use wade_protocol::feed::SCREEN;
-use wade_rooms::{HistoryEnd, Result, View, is_dummy};
+use wade_graph::{Event, Graph, Pdu};
+use wade_rooms::{HistoryEnd, Link, Result, Room, View};
 
 use super::events::walk_back_while;
+use crate::first_screen::{Screen, are_too_few};
 
-/// A client fills its screen with messages, and a few may prove not to be for this user's eyes.
-const MESSAGES: usize = SCREEN + 2;
 /// The branch of any other head is then news, if it is deep enough to matter.
 const MOST_SIDE_HEADS: usize = 64;
 
@@ -21,33 +19,53 @@ pub(super) struct Template {
     prev_events: Vec<OwnedEventId>,
 }
 
-/// Also gives its events. `None` if we lack a parent of one, since that might belong among them, or if
-/// depths say nothing here.
-pub(super) fn history_end(
-    view: &View,
-    template: &Template,
+/// Also gives its events. `None` if we lack a parent of one that might belong among them, or if depths say
+/// nothing here.
+pub(super) async fn history_end(
+    room: &Room,
+    template: Template,
 ) -> Result<Option<(HistoryEnd, Vec<Arc<Event>>)>> {
+    let (Deepest { events, heads, mut rest_depth, lacking }, template) =
+        room.read(move |view| deepest(view, &template).map(|it| (it, template))).await?;
+    if !lacking.is_empty() {
+        let Some(depth) = room.greatest_depth_of_passed(lacking).await? else { return Ok(None) };
+        rest_depth = rest_depth.max(depth);
+    }
+    Ok(screen(&events, &heads, &template).end(rest_depth).map(|end| (end, events)))
+}
+
+struct Deepest {
+    events: Vec<Arc<Event>>,
+    heads: Vec<OwnedEventId>,
+    /// The greatest among the events that we hold, and with which the rest of history ends.
+    rest_depth: u64,
+    /// The others with which it ends.
+    lacking: Vec<OwnedEventId>,
+}
+
+fn screen<'a>(
+    events: &[Arc<Event>],
+    heads: &'a [OwnedEventId],
+    template: &'a Template,
+) -> Screen<'a> {
+    let events = events.iter().map(|event| Link::of(event)).collect();
+    Screen { events, heads, parents: &template.prev_events, depth: template.depth }
+}
+
+fn deepest(view: &View, template: &Template) -> Result<Deepest> {
     let mut heads = template.prev_events.clone();
     for &head in view.status().heads.iter().rev().take(MOST_SIDE_HEADS) {
         let head = view.event(head)?;
         heads.extend((head.depth() < template.depth).then(|| head.id().to_owned()));
     }
-    let are_too_few = |events: &[Arc<Event>]| {
-        let messages = events.iter().filter(|it| it.state_key().is_none() && !is_dummy(it));
-        messages.count() < MESSAGES && events.len() < HistoryEnd::MOST_EVENTS
-    };
+    let are_too_few = |events: &[Arc<Event>]| are_too_few(events.iter().map(|it| -> &Pdu { it }));
     let events = walk_back_while(view, &heads, HashSet::new(), are_too_few)?;
-    let ids = Vec::from_iter(events.iter().map(|event| event.id().to_owned()));
-    let parents = events.iter().flat_map(|event| event.prev_events());
-    let cited = HashSet::<_>::from_iter(parents.chain(&template.prev_events));
-    let mut rest_depth = 0;
-    for id in cited.iter().copied().chain(&heads).filter(|id| !ids.contains(id)) {
-        let Some(older) = view.find(id)? else { return Ok(None) };
-        rest_depth = rest_depth.max(older.depth());
+    let (mut rest_depth, mut lacking) = (0, Vec::new());
+    for id in screen(&events, &heads, template).rest() {
+        match view.find(&id)? {
+            Some(older) => rest_depth = rest_depth.max(older.depth()),
+            None => lacking.push(id),
+        }
     }
-    let side_heads = ids.iter().filter(|id| !cited.contains(id)).cloned().collect();
-    let end = HistoryEnd { events: ids, side_heads, rest_depth }.if_plausible(template.depth);
-    let is_in_order = |event: &Arc<Event>| (rest_depth..template.depth).contains(&event.depth());
-    let is_usable = template.depth < GREATEST_DEPTH && events.iter().all(is_in_order);
-    Ok(end.filter(|_| is_usable).map(|end| (end, events)))
+    Ok(Deepest { events, heads, rest_depth, lacking })
 }

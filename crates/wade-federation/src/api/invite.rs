@@ -59,6 +59,7 @@ pub(crate) async fn invite(
     if event.target.server_name() != identity.server_name {
         return Err(MatrixError::invalid_param("The invited user is not on this server"));
     }
+    rooms.check_not_blocked(room, &event.sender).await.map_err(Denial::from)?;
     appservices.provision(Payer::Stranger(address), &event.target).await?;
     let preview = stripped_state(request.invite_room_state);
     let (user, room) = (event.target.clone(), room.to_owned());

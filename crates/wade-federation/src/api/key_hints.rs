@@ -28,7 +28,7 @@ use wade_protocol::{
 use wade_rooms::{Display, LogIndex, Result, Room, View};
 use wade_tasks::spawn;
 
-use super::{Api, history_end::history_end, peer::Peer};
+use super::{Api, Primers, history_end::history_end, peer::Peer};
 
 /// A clump of joiners shares one list of signers, and no stranger can make us work it out any faster.
 const FRESH_FOR: Duration = Duration::from_secs(1);
@@ -36,6 +36,10 @@ const MAX_ROOMS: usize = 64;
 
 /// About as many as the boundary events of a join in the busiest room.
 const RECENT_EVENTS: usize = 128;
+
+/// So many events, or names of servers, fill a connection's first window.
+const EVENTS_IN_A_WINDOW: usize = 50;
+const SERVERS_IN_A_WINDOW: usize = 1000;
 
 /// A server that asks for a template, and whose key we may still be fetching.
 pub(crate) struct Applicant {
@@ -81,6 +85,10 @@ fn prefers(request: &Incoming, preference: &str) -> bool {
 }
 
 impl Applicant {
+    pub(super) fn is_being_proven(&self) -> bool {
+        self.proof.is_some()
+    }
+
     /// Waits until it is known to be who it says.
     pub(super) async fn prove(&mut self) -> wade_http::Result<()> {
         match self.proof.take() {
@@ -101,7 +109,12 @@ pub(super) fn is_open_to_all(view: &View) -> Result<bool> {
         && ServerAcl::in_state(view, state)?.allows_strangers())
 }
 
-type Signers = Vec<(OwnedServerName, Vec<String>, MilliSecondsSinceUnixEpoch)>;
+/// What is known of the answer to `send_join`.
+struct Signers {
+    listed: Vec<(OwnedServerName, Vec<String>, MilliSecondsSinceUnixEpoch)>,
+    is_long: bool,
+}
+
 type Shared = Arc<OnceCell<Signers>>;
 
 /// Clones share what they have worked out.
@@ -113,8 +126,13 @@ impl KeyHintCache {
         Self(Mutex::new(Cache::new(MAX_ROOMS)).into())
     }
 
-    /// For a join on `template`.
-    pub(super) async fn of(&self, room: &Room, template: &RawValue) -> Result<KeyHints> {
+    /// For a join on `template`. They name one of the `primers` if its answer will be long.
+    pub(super) async fn of(
+        &self,
+        room: &Room,
+        template: &RawValue,
+        primers: Option<&Primers>,
+    ) -> Result<KeyHints> {
         let shared = {
             let mut rooms = self.0.lock();
             let fresh = rooms.get(room.id()).filter(|(made, _)| made.elapsed() < FRESH_FOR);
@@ -123,13 +141,14 @@ impl KeyHintCache {
             entry.1
         };
         let template = serde_json::from_str(template.get()).expect("we have built it");
-        let latest = room.read(move |view| -> Result<_> {
-            let (end, screen) = history_end(view, &template)?.unzip();
-            Ok((end, speakers(view, screen.unwrap_or_default())?))
-        });
+        let latest = async {
+            let (end, screen) = history_end(room, template).await?.unzip();
+            Ok((end, room.read(move |view| speakers(view, screen.unwrap_or_default())).await?))
+        };
         let (signers, (history_end, speakers)) =
             tokio::try_join!(shared.get_or_try_init(|| room.read(signers)), latest)?;
-        Ok(KeyHints { signers: signers.clone(), speakers, history_end })
+        let primer = primers.filter(|_| signers.is_long).and_then(|it| it.offer(room));
+        Ok(KeyHints { signers: signers.listed.clone(), speakers, history_end, primer })
     }
 }
 
@@ -138,7 +157,10 @@ fn signers(view: &View) -> Result<Signers> {
     let state = view.sent_with_a_join(status.state.known())?;
     // There may be thousands. A server's first and last show its keys, unless it has had many.
     let mut by_server = BTreeMap::<OwnedServerName, [Arc<Event>; 2]>::new();
-    for index in BTreeSet::from_iter(view.auth_chain(state.clone())?.chain(state)) {
+    let events = BTreeSet::from_iter(view.auth_chain(state.clone())?.chain(state));
+    let is_long = events.len() > EVENTS_IN_A_WINDOW
+        || status.destinations.servers().nth(SERVERS_IN_A_WINDOW).is_some();
+    for index in events {
         let event = view.event(index)?;
         let ends = by_server.entry(event.sender().server_name().to_owned());
         let [_, last] = ends.or_insert_with(|| [event.clone(), event.clone()]);
@@ -154,7 +176,7 @@ fn signers(view: &View) -> Result<Signers> {
         }
     }
     let signers = latest.into_iter().map(|((server, ids), at)| (server, ids, at));
-    Ok(signers.take(MAX_LISTED).collect())
+    Ok(Signers { listed: signers.take(MAX_LISTED).collect(), is_long })
 }
 
 /// The senders of the first `screen`, and then those of the latest events.

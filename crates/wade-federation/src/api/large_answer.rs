@@ -1,14 +1,11 @@
 //! Writing lists of events that may be too long to hold in memory.
 
 use std::{
-    collections::HashMap,
-    hash::Hash,
     io::{self, Write},
-    sync::{Arc, Weak},
+    sync::Arc,
     time::Duration,
 };
 
-use parking_lot::Mutex;
 use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use wade_graph::EventIndex;
@@ -16,6 +13,7 @@ use wade_http::{JsonStream, Progress};
 use wade_limits::{Exceeded, members};
 use wade_net::Uplink;
 use wade_rooms::StateAccess;
+use wade_tasks::Turns;
 
 use super::pace::slow_down;
 
@@ -44,8 +42,8 @@ pub(crate) struct Streams {
 /// The turns for one [`Length`].
 struct Lane {
     limits: members::Streams,
-    by_server: Shares<OwnedServerName>,
-    by_room: Shares<OwnedRoomId>,
+    by_server: Turns<OwnedServerName>,
+    by_room: Turns<OwnedRoomId>,
     total: Arc<Semaphore>,
 }
 
@@ -66,8 +64,8 @@ impl Streams {
     pub(crate) fn new(uplink: Uplink) -> Self {
         let lane = |limits: members::Streams| Lane {
             limits,
-            by_server: Shares::new(limits.each_server),
-            by_room: Shares::new(limits.each_room),
+            by_server: Turns::new(limits.each_server),
+            by_room: Turns::new(limits.each_room),
             total: Semaphore::new(limits.total).into(),
         };
         let lanes = [members::SHORT_STREAMS, members::AUTH_CHAIN_STREAMS, members::STATE_STREAMS]
@@ -80,7 +78,9 @@ impl Streams {
     pub(super) async fn turn(&self, room: &RoomId, server: &ServerName, length: Length) -> Turn {
         let lane = &self.lanes[length as usize];
         let _of_server = lane.by_server.take(server.to_owned()).await;
-        let shared = [lane.by_room.take(room.to_owned()).await, take(lane.total.clone()).await];
+        let of_room = lane.by_room.take(room.to_owned()).await;
+        let of_all = lane.total.clone().acquire_owned().await.expect("it is never closed");
+        let shared = [of_room, of_all];
         Turn { length, limits: lane.limits, uplink: self.uplink.clone(), _of_server, shared }
     }
 
@@ -120,31 +120,6 @@ impl Turn {
 fn is_too_slow(limits: members::Streams, Progress { bytes_sent, waited }: Progress) -> bool {
     let for_bytes = Duration::from_millis(1000 * bytes_sent / limits.slowest_bytes_per_second);
     waited > limits.reader_timeout + for_bytes
-}
-
-/// A few turns for each key, which are forgotten while nobody uses them.
-struct Shares<K> {
-    each: usize,
-    in_use: Mutex<HashMap<K, Weak<Semaphore>>>,
-}
-
-impl<K: Eq + Hash> Shares<K> {
-    fn new(each: usize) -> Self {
-        Self { each, in_use: Mutex::default() }
-    }
-
-    fn take(&self, key: K) -> impl Future<Output = OwnedSemaphorePermit> + use<K> {
-        let mut in_use = self.in_use.lock();
-        in_use.retain(|_, turns| turns.strong_count() > 0);
-        let turns = in_use.get(&key).and_then(Weak::upgrade);
-        let turns = turns.unwrap_or_else(|| Semaphore::new(self.each).into());
-        in_use.insert(key, Arc::downgrade(&turns));
-        take(turns)
-    }
-}
-
-async fn take(turns: Arc<Semaphore>) -> OwnedSemaphorePermit {
-    turns.acquire_owned().await.expect("they are never closed")
 }
 
 /// Writes the JSON member `"name":[PDU,...]`.

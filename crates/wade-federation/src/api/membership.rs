@@ -30,7 +30,7 @@ use wade_resync::{cross_check::CrossChecks, peer_client::PeerClients};
 use wade_rooms::{Room, Rooms};
 
 use super::{
-    EntryRates, Streams,
+    EntryRates, Primers, Streams,
     former_resident::{left_with_knock_of, pass_on},
     gate::{Denial, Result, as_resident, record_request, require_caught_up, still_joining},
     key_hints::{Applicant, KeyHintCache, is_open_to_all},
@@ -55,7 +55,7 @@ pub(crate) struct Resident {
 }
 
 pub(crate) async fn make_join(
-    (resident, key_hint_cache): (Resident, KeyHintCache),
+    (resident, key_hint_cache, primers): (Resident, KeyHintCache, Primers),
     mut applicant: Applicant,
     request: make_join::Request,
 ) -> wade_http::Result<Json<fast_join::Offer>> {
@@ -75,9 +75,11 @@ pub(crate) async fn make_join(
     }
     match resident.join_template(&applicant.claims_to_be, &request).await {
         Ok(offer) => {
+            // A primer uses the time that the proof takes.
+            let primers = applicant.is_being_proven().then_some(&primers);
             let key_hints =
-                OptionFuture::from(room.as_ref().map(|room| key_hint_cache.of(room, &offer.event)))
-                    .await;
+                room.as_ref().map(|room| key_hint_cache.of(room, &offer.event, primers));
+            let key_hints = OptionFuture::from(key_hints).await;
             Ok(Json(fast_join::Offer {
                 key_hints: key_hints.transpose().map_err(Denial::from)?,
                 ..offer
@@ -132,9 +134,10 @@ pub(crate) async fn make_knock(
 }
 
 pub(crate) async fn send_join(
-    (resident, streams, rates): (Resident, Streams, EntryRates),
+    (resident, streams, rates, primers): (Resident, Streams, EntryRates, Primers),
     (Peer(origin), address): (Peer, Address),
     request: send_join::Request,
+    incoming: Incoming,
 ) -> wade_http::Result<JsonStream> {
     let (room, id) = (&*request.room_id, &*request.event_id);
     let offer = Offer { origin: &origin, room, id, membership: Membership::Join };
@@ -143,7 +146,7 @@ pub(crate) async fn send_join(
     if request.omit_members {
         let is_wade = resident.keys.shares(&origin, Extension::Snapshots);
         let speaks = if is_wade { ExtensionMode::Extended } else { ExtensionMode::Plain };
-        welcome.without_members(&streams, resident.identity.server_name.clone(), speaks).await
+        welcome.without_members(&streams, speaks, primers.named_by(&incoming, room.id())).await
     } else {
         welcome.in_full(&streams).await
     }
@@ -166,11 +169,11 @@ pub(crate) async fn send_leave(
 /// Gone from the specification, but gomatrixserverlib falls back on it after any 404, and would
 /// take our not knowing the path for the reason of the refusal.
 pub(crate) async fn send_join_v1(
-    parts: (Resident, Streams, EntryRates),
+    parts: (Resident, Streams, EntryRates, Primers),
     peer: (Peer, Address),
     incoming: Incoming,
 ) -> wade_http::Result<JsonStream> {
-    Ok(send_join(parts, peer, incoming.parse()?).await?.between("[200,", "]"))
+    Ok(send_join(parts, peer, incoming.parse()?, incoming).await?.between("[200,", "]"))
 }
 
 /// See [`send_join_v1`].
@@ -279,7 +282,7 @@ impl Resident {
         }
         let room = self.room_of(&offer, json).await?;
         let way = WayIn::new(Route::Handshake, &room, offer.origin);
-        let is_join = offer.membership == Membership::Join;
+        let (membership, is_join) = (offer.membership, offer.membership == Membership::Join);
         if is_join {
             self.hear_witnesses_before_letting_in(&room, offer.origin).await?;
         }
@@ -288,6 +291,7 @@ impl Resident {
             return Err(MatrixError::bad_json("The event is not about its sender").into());
         }
         let user = event.sender.clone();
+        room.check_bans(&user, Some(membership)).await?;
         if is_join {
             check_no_witness_objects(&room, &user).await?;
         }

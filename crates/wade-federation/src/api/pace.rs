@@ -7,7 +7,6 @@ use std::{
 
 use axum::{
     body::{Body, HttpBody},
-    extract::State,
     response::Response,
 };
 use futures_util::TryStreamExt;
@@ -18,7 +17,7 @@ const COMPRESSION: usize = 3;
 const STEP_BYTES: usize = 256 << 10;
 
 /// Counts an answer as it leaves.
-pub(crate) async fn count_answer(State(uplink): State<Uplink>, answer: Response) -> Response {
+pub(crate) fn count_answer(uplink: Uplink, answer: Response) -> Response {
     match answer.body().size_hint().exact() {
         Some(bytes) => {
             uplink.note_message(bytes as usize);

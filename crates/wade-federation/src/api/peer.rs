@@ -51,7 +51,8 @@ impl Peer {
         let held = api.keys.request_key(origin, key_id);
         if check(held).await.transpose()? != Some(true) {
             // Asked even if we hold the key: a reinstalled server may have reused its ID.
-            let fresh = api.keys.refresh_request_key(origin, key_id, Some(address)).await;
+            // Boxed, like other rare steps, since every request pays for the size of this future.
+            let fresh = Box::pin(api.keys.refresh_request_key(origin, key_id, Some(address))).await;
             if check(fresh.filter(|_| fresh != held)).await.transpose()? != Some(true) {
                 return Err(MatrixError::unauthorized(match fresh {
                     Some(_) => "The signature is wrong".to_owned(),

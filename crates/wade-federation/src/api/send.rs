@@ -29,6 +29,8 @@ pub(crate) async fn send(
     (PeerAt(peer, landmark), address): (PeerAt, Address),
     request: send::Request,
 ) -> wade_http::Result<Json<Receipt>> {
+    // A busy room has hundreds under way, and one that waits is followed by a fuller one.
+    wade_tasks::give_way(true);
     check_counts(request.pdus.len(), request.edus.len())?;
     repair.note_transaction(&request.pdus, &peer.0).await;
     let report = take_events(&inbox, request.pdus, &peer.0, address).await;
@@ -37,7 +39,7 @@ pub(crate) async fn send(
     let report = report?;
     let was_taken = |landmark: &Landmark| report.get(&landmark.event).is_some_and(Result::is_ok);
     let digest = match landmark.filter(was_taken) {
-        Some(landmark) => digests.compare(&peer.0, landmark).await?,
+        Some(landmark) => Box::pin(digests.compare(&peer.0, landmark)).await?,
         None => None,
     };
     Ok(Json(Receipt { pdus: report.into_iter().map(render).collect(), digest }))
@@ -72,9 +74,12 @@ pub(super) async fn take_edus(
     edus: Vec<Box<RawValue>>,
     origin: &OwnedServerName,
 ) -> wade_http::Result<()> {
+    if edus.is_empty() {
+        return Ok(());
+    }
     inbox.look_for_lost_rooms(&edus, origin);
-    inbox.look_for_a_failed_invite(&edus, origin).await.map_err(Denial::from)?;
-    handlers.dispatch(origin, edus).await
+    Box::pin(inbox.look_for_a_failed_invite(&edus, origin)).await.map_err(Denial::from)?;
+    Box::pin(handlers.dispatch(origin, edus)).await
 }
 
 pub(super) fn render((id, taken): (OwnedEventId, Result<(), String>)) -> (OwnedEventId, Value) {

@@ -1,12 +1,16 @@
 //! What a server is told of a room when its user has joined.
 
-use std::{collections::BTreeSet, io::Write, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    io::{Cursor, Write},
+    sync::Arc,
+};
 
 use ruma::{OwnedServerName, events::StateEventType};
-use wade_graph::{Event, EventIndex, FullState, Prefix, Slot};
+use wade_graph::{Event, EventIndex, FullState, Prefix, Slot, escaping::Rewriter};
 use wade_http::JsonStream;
-use wade_protocol::ExtensionMode;
-use wade_rooms::{Room, StateAccess};
+use wade_protocol::{ExtensionMode, primer};
+use wade_rooms::{Room, StateAccess, View};
 
 use super::{
     Streams,
@@ -14,6 +18,7 @@ use super::{
     large_answer::{Interrupted, Length, write_events},
     state::{events_of, state_before},
 };
+use crate::primer::Primer;
 
 /// How many members a client names a room after, when it has no name.
 const HEROES: usize = 5;
@@ -52,27 +57,38 @@ impl Welcome {
     pub(super) async fn without_members(
         self,
         streams: &Streams,
-        us: OwnedServerName,
         joiner_speaks: ExtensionMode,
+        primer: Option<Arc<Primer>>,
     ) -> wade_http::Result<JsonStream> {
         let joiner = self.join.sender().server_name();
         let turn = streams.turn(self.access.view().id(), joiner, Length::Modest).await;
         let write = move |out: &mut dyn Write| {
-            let state = self.essentials(joiner_speaks)?;
-            let chain =
-                self.access.view().auth_chain(state.iter().copied().chain([self.join.index]))?;
-            write!(out, r#"{{"members_omitted":true,"#)?;
-            if joiner_speaks == ExtensionMode::Extended
-                && self.access.view().has_much_other_state(self.before.state())?
-            {
-                write!(out, r#""org.riverbendcommons.only_settings":true,"#)?;
+            let Some(primer) = primer else { return self.write_essentials(out, joiner_speaks) };
+            match gathered(|out| self.write_essentials(out, joiner_speaks)) {
+                Some(answer) => Ok(serde_json::to_writer(out, &primer.shorten(&answer)?)?),
+                None => self.write_essentials(out, joiner_speaks),
             }
-            write!(out, r#""servers_in_room":"#)?;
-            serde_json::to_writer(&mut *out, &self.servers_before(&us)?)?;
-            write!(out, ",")?;
-            self.finish(out, chain.filter(|event| !state.contains(event)), state.iter().copied())
         };
         Ok(turn.answer(write))
+    }
+
+    fn write_essentials(
+        &self,
+        out: &mut dyn Write,
+        joiner_speaks: ExtensionMode,
+    ) -> Result<(), Interrupted> {
+        let (view, state) = (self.access.view(), self.essentials(joiner_speaks)?);
+        let chain = view.auth_chain(state.iter().copied().chain([self.join.index]))?;
+        write!(out, r#"{{"members_omitted":true,"#)?;
+        if joiner_speaks == ExtensionMode::Extended
+            && view.has_much_other_state(self.before.state())?
+        {
+            write!(out, r#""org.riverbendcommons.only_settings":true,"#)?;
+        }
+        write!(out, r#""servers_in_room":"#)?;
+        serde_json::to_writer(&mut *out, &self.servers_before()?)?;
+        write!(out, ",")?;
+        self.finish(out, chain.filter(|event| !state.contains(event)), state.iter().copied())
     }
 
     fn finish(
@@ -92,16 +108,13 @@ impl Welcome {
 
     /// The audience is at hand, where the state before the join would cost a read for each server.
     /// It differs only by changes concurrent with the join, which the joiner is better off knowing.
-    fn servers_before<'a>(
-        &'a self,
-        us: &'a OwnedServerName,
-    ) -> wade_rooms::Result<Vec<&'a OwnedServerName>> {
+    fn servers_before(&self) -> wade_rooms::Result<Vec<&OwnedServerName>> {
         let joiner = self.join.sender().server_name();
         let was_in =
             self.before.state().tally(self.access.view(), Prefix::server(joiner))?.joined > 0;
         let others =
             self.access.view().status().destinations.servers().filter(|&s| was_in || s != joiner);
-        Ok(others.chain([us]).collect())
+        Ok(others.chain([&self.access.view().status().us]).collect())
     }
 
     /// The state that the joiner cannot do without. A plain server expects all but the members.
@@ -113,6 +126,8 @@ impl Welcome {
             // If it has lost its disk, its other users are still members, and want to speak too.
             ExtensionMode::Extended => {
                 events.extend(view.sent_with_a_join(state)?);
+                events
+                    .extend(view.redacted_in_absence_of(self.join.sender().server_name(), state)?);
                 let its_users = Prefix::server(self.join.sender().server_name());
                 state.entries(view, its_users).take(MAX_OWN_MEMBERS)
             }
@@ -135,4 +150,24 @@ impl Welcome {
         let others = present.filter(|entry| Some(entry.slot) != self.join.slot());
         Ok(others.take(HEROES).map(|entry| entry.event).collect())
     }
+}
+
+/// The text of a [`Primer`]: what an answer for any new Wade server would have, in the same order.
+pub(super) fn likely_answer(view: &View) -> Option<Vec<u8>> {
+    gathered(|out| {
+        let (status, access) = (view.status(), view.state_access_under_seal());
+        let state = BTreeSet::from_iter(view.sent_with_a_join(status.state.known())?);
+        let chain = view.auth_chain(state.iter().copied())?.filter(|it| !state.contains(it));
+        serde_json::to_writer(&mut *out, &Vec::from_iter(status.destinations.servers()))?;
+        write_events(out, "auth_chain", &access, chain)?;
+        write_events(out, "state", &access, state.iter().copied())
+    })
+}
+
+/// The JSON that `write` gives, as it would travel. `None` if it fails, or gives too much for a primer.
+fn gathered(write: impl FnOnce(&mut dyn Write) -> Result<(), Interrupted>) -> Option<Vec<u8>> {
+    // Pages that are never written take no memory.
+    let mut out = Cursor::new(vec![0; primer::MAX_BYTES].into_boxed_slice());
+    write(&mut out).ok()?;
+    Some(Rewriter::unescaping().rewrite(out.get_ref()[..out.position() as usize].to_vec()))
 }

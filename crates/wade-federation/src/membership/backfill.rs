@@ -169,7 +169,7 @@ impl Remote {
         let (remote, ours) = (self.clone(), room.clone());
         let work = spawn(async move {
             // Or the tries of a client that keeps asking would pile up behind a slow one.
-            let turn = time::timeout(DEADLINE, remote.backfills.take(ours.id())).await;
+            let turn = time::timeout(DEADLINE, remote.backfills.take(ours.id().to_owned())).await;
             match ours.read(move |view| view.gap(participation)).await? {
                 Some(gap) if turn.is_ok() && gap.oldest == before => {
                     remote.fill_or_pass(&ours, participation, gap).await
@@ -305,6 +305,10 @@ impl Remote {
                     }
                     if has_page && let Err(failure) = &outcome {
                         self.silent.note(failure);
+                        // Its minutes run only while history stands still.
+                        if has_lost_any(room, participation, frontier).await? {
+                            self.stuck.record_answer(room.id(), &source.server);
+                        }
                         self.stuck.record_unchecked_page(room.id(), &source.server, began);
                     }
                     if outcome.as_ref().err().is_none_or(is_denial) {
@@ -356,6 +360,8 @@ impl Remote {
         let has_waited = have_all_answered
             || self.stuck.has_had_its_time(place)
             || room.read(move |view| view.has_passed_a_loss(participation)).await?;
+        // One that has given the page is alive, and its states may only be waiting for a key.
+        let has_waited = has_waited && !servers.iter().any(is_awaited);
         if has_waited
             && has_tried_store
             && cut_pages.is_empty()
@@ -518,7 +524,7 @@ impl Remote {
 
     /// A server may lack the content of `events` that our users may read, because its own may not.
     /// So their authors are asked for it, and then the `others`.
-    async fn fetch_content(
+    pub(super) async fn fetch_content(
         &self,
         source: &PeerClient,
         events: Vec<OwnedEventId>,

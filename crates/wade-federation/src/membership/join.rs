@@ -9,9 +9,11 @@ mod handover;
 mod later;
 mod lost_gaps;
 mod own_parents;
+mod plain_screen;
 mod referral;
 mod rejected;
 mod resume;
+mod sending;
 mod server_list;
 mod sweep;
 mod unanswered;
@@ -19,10 +21,10 @@ mod way_back;
 
 use std::time::{Duration, Instant};
 
-use futures_util::TryFutureExt;
+use futures_util::{TryFutureExt, future::OptionFuture};
 use ruma::{
     CanonicalJsonObject, MilliSecondsSinceUnixEpoch, OwnedServerName, OwnedUserId, RoomId,
-    ServerName, UserId, api::federation::membership::create_join_event, events::StateEventType,
+    ServerName, UserId, events::StateEventType,
 };
 use serde::Deserialize;
 use tokio::{task::JoinHandle, time};
@@ -56,9 +58,6 @@ use super::{
     handshake::{MembershipRequest, Signed, countersigned, refusal},
 };
 use crate::handshake_event;
-
-/// A resident that will not omit the members of a huge room needs minutes to gather them.
-const FIRST_BYTE: Duration = Duration::from_secs(300);
 
 /// The owners of keys are asked about a hundred at a time, and each takes three round trips.
 const TIMEOUT_PER_KEY: Duration = Duration::from_millis(3);
@@ -177,7 +176,7 @@ impl Remote {
                 || matches!(failure, Failure::Peer(..)) && !unanswered.joins().is_empty()
         };
         if failure.is_some_and(is_open) {
-            self.finish_later(join, began, signed_since);
+            self.finish_later(join, began, signed_since, failure);
         } else {
             let abandoned = signed_since.filter(|_| failure.is_some_and(is_given_up));
             if let Err(failure) = self.end_join(&join, began, abandoned).await {
@@ -206,7 +205,7 @@ impl Remote {
     ) -> Result<()> {
         // A block puts no member out.
         if occasion == Occasion::Asked {
-            self.rooms.check_not_blocked(&join.room).await?;
+            self.rooms.check_not_blocked(&join.room, &join.user).await?;
         }
         if self.is_deactivated(&join.user).await? {
             return Err(refusal("the account has been deactivated"));
@@ -293,20 +292,6 @@ impl Remote {
         Ok(account.is_some_and(|account| account.is_deactivated))
     }
 
-    async fn send_join(&self, mut signed: Signed, flow: &Flow) -> Result<Sent> {
-        tracing::debug!(resident = %signed.server, "sending the join");
-        let (is_brief, prefetch) = (signed.key_hints.is_some(), self.look_ahead(&mut signed));
-        let (join, bulk) = (&signed.event, &self.peer_clients.bulk);
-        let (id, pdu) = (join.id().to_owned(), handshake_event::json(join).to_owned());
-        let mut request = create_join_event::v2::Request::new(join.room_id().to_owned(), id, pdu);
-        request.omit_members = true;
-        let begun = bulk.begin(&signed.server, request, FIRST_BYTE).await?;
-        tracing::debug!(resident = %signed.server, "the answer has begun");
-        let begun = if is_brief { flow.follow(begun) } else { flow.admit(begun).await };
-        let answer = bulk.finish(&signed.server, begun, Spooled::read).await?;
-        Ok(Sent { signed, answer, prefetch })
-    }
-
     async fn enter(
         &self,
         sent: Sent,
@@ -327,6 +312,10 @@ impl Remote {
         tracing::debug!(%resident, events = answer.index.count(), "the answer is here");
         let join = self.authorized(version, join, &answer, &resident).await?;
         let history_end = prefetch.as_ref().and_then(|it| it.history_end.clone());
+        let source = self.peer_clients.source(&room, resident.clone());
+        let is_large = answer.index.servers.len() >= sweep::FEWEST_SERVERS;
+        let asks = is_large && prefetch.is_none() && room.status().log_end.participation() == 0;
+        let screen = asks.then(|| self.ask_for_screen(&source, &join, &answer.index.servers));
         let (keys, feed) = prefetch.map(|Prefetch { keys, feed, .. }| (keys, feed)).unzip();
         let enter = async {
             let mut way = way_in(&room, &resident, &answer, keys).await;
@@ -336,7 +325,7 @@ impl Remote {
                 way = way.despite_the_acl();
             }
             let (listed, members) = self.take_in(&room, &join, &answer, &resident, &way).await?;
-            self.peer_clients.source(&room, resident.clone()).hold_auth_chain_of(&join).await?;
+            source.hold_auth_chain_of(&join).await?;
             tracing::debug!(%resident, "the answer is held");
             let members = match members {
                 Members::Included if self.needs_resync(&room, &listed, &resident, via).await? => {
@@ -345,8 +334,10 @@ impl Remote {
                 members => members,
             };
             let state = listed.iter().map(|listed| listed.hash).collect();
+            let screen = OptionFuture::from(screen.map(plain_screen::in_time)).await.flatten();
+            let history_end = history_end.or_else(|| Some(screen.as_ref()?.end.clone()));
             let (join, resident, via) = (join.clone(), resident.clone(), via.to_vec());
-            let _turn = self.entries.take(&id).await;
+            let _turn = self.entries.take(id.clone()).await;
             if self.rooms.get(&id).is_some()
                 && prepare().await?.view().number() != room.view().number()
             {
@@ -358,11 +349,13 @@ impl Remote {
             let participation = room.status().log_end.participation();
             room.join(JoinAnswer { join, resident, via, state, members, history_end, asked })
                 .await?;
-            Ok(Some(room.status().log_end.participation() > participation))
+            Ok(Some((room.status().log_end.participation() > participation, screen)))
         };
-        let is_first = enter.await.map_err(blame)?.ok_or_else(|| refusal(HAS_LEFT))?;
+        let (is_first, screen) = enter.await.map_err(blame)?.ok_or_else(|| refusal(HAS_LEFT))?;
         tracing::info!(room = %room.id(), user = %join.sender(), %resident, "joined");
-        spawn(self.peer_clients.source(&room, resident.clone()).recover_settings());
+        let screen = screen.filter(|_| room.status().join_boundary.has_an_end());
+        let showing = screen.map(|it| spawn(self.clone().show_screen(source.clone(), it)));
+        spawn(source.recover_settings());
         if is_first {
             self.fetch_absence(&room, room.status().log_end.participation());
         }
@@ -378,9 +371,11 @@ impl Remote {
         }
         if let Some(feed) = feed {
             feed.pour_into(room.clone());
-        } else if answer.index.servers.len() >= sweep::FEWEST_SERVERS {
+        } else if is_large {
             spawn(sweep::sweep(self.peer_clients.clone(), room.clone(), resident.clone()));
         }
+        // Once our user speaks, each of its requests would wait behind thousands of pushes.
+        time::timeout(plain_screen::PATIENCE, OptionFuture::from(showing)).await.ok();
 
         if is_first { Ok(()) } else { until_counted(&room, &join, resident).await }
     }

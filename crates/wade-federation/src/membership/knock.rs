@@ -41,7 +41,7 @@ impl Remote {
         via: &[OwnedServerName],
         content: CanonicalJsonObject,
     ) -> Result<(), RemoteError> {
-        self.rooms.check_not_blocked(room).await?;
+        self.rooms.check_not_blocked(room, user).await?;
         let known = &self.record(room, user).await?.and_then(|record| record.event_id);
         let (wish, transport) = (
             MembershipRequest::new(room, user, Membership::Knock, content),
@@ -119,7 +119,7 @@ impl Remote {
     /// Does nothing if the user has knocked again, or has had an answer by another way.
     async fn knock_again(&self, knock: &BegunKnock) -> Result<()> {
         let Some((_, event)) = event_of(knock) else { return Ok(()) };
-        self.rooms.check_not_blocked(&knock.room).await?;
+        self.rooms.check_not_blocked(&knock.room, &knock.user).await?;
         let noted = self.unanswered_knocks(&knock.room, &knock.user).await?;
         let record = self.record(&knock.room, &knock.user).await?;
         if noted.iter().any(|it| it.id == knock.id)

@@ -194,7 +194,7 @@ impl Remote {
     /// Records `leave` if the user's member event is still one that it is to have `ended`. A join
     /// that is under way is either saved before this, or not at all.
     async fn end_here(&self, ended: &[OwnedEventId], leave: &Pdu) -> Result<bool> {
-        let _turn = self.entries.take(leave.room_id()).await;
+        let _turn = self.entries.take(leave.room_id().to_owned()).await;
         let is_unchanged = |present: Option<&MembershipRecord>| {
             present.and_then(|it| it.event_id.as_ref()).is_none_or(|id| ended.contains(id))
         };

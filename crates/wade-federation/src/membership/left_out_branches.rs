@@ -102,6 +102,28 @@ impl SeenDepths {
         Self(Cache::new(DEPTHS_REMEMBERED).into())
     }
 
+    pub(super) fn note(&self, links: impl IntoIterator<Item = Link>) {
+        links.into_iter().for_each(|link| self.0.insert(link.id, link.depth));
+    }
+
+    /// The greatest depth among `ids`, unless `source` lacks one of them.
+    pub(super) async fn greatest(
+        &self,
+        source: &PeerClient,
+        ids: BTreeSet<OwnedEventId>,
+    ) -> Option<u64> {
+        self.learn_from(source, ids.iter().cloned().collect()).await;
+        ids.iter().try_fold(0, |greatest, id| Some(self.0.get(id)?.max(greatest)))
+    }
+
+    async fn learn_from(&self, source: &PeerClient, ids: Vec<OwnedEventId>) {
+        let page = |from, limit| async move {
+            let page = source.ask_for_history(from, limit, PROMPT_PAGE).await;
+            page.iter().flat_map(RawPage::links).collect()
+        };
+        self.learn(ids, page).await;
+    }
+
     /// Learns the depths of those of `ids` that a server has. Each round finds at least the deepest.
     async fn learn<Page: Future<Output = Vec<Link>>>(
         &self,
@@ -122,9 +144,7 @@ impl SeenDepths {
             };
             let ask = |ids: &[_]| page(ids.to_vec(), limit);
             let pages = join_all(Vec::from_iter(ids.chunks(at_once).map(ask))).await;
-            for link in pages.into_iter().flatten() {
-                self.0.insert(link.id, link.depth);
-            }
+            self.note(pages.into_iter().flatten());
         }
     }
 }
@@ -223,11 +243,7 @@ impl Remote {
         let unplaced = source.room.read(move |view| view.depths_of_unplaced(ids)).await?;
         if lacking.is_none() {
             let unknown = unplaced.iter().filter(|(_, depth)| depth.is_none());
-            let page = |from, limit| async move {
-                let page = source.ask_for_history(from, limit, PROMPT_PAGE).await;
-                page.iter().flat_map(RawPage::links).collect()
-            };
-            self.seen_depths.learn(unknown.map(|(id, _)| id.clone()).collect(), page).await;
+            self.seen_depths.learn_from(source, unknown.map(|(id, _)| id.clone()).collect()).await;
         }
         let left_out = unplaced.into_iter().filter_map(|(id, depth)| {
             let depth = depth.or_else(|| self.seen_depths.0.get(&id));

@@ -12,7 +12,8 @@ use std::{iter, sync::Arc, time::Duration};
 
 use futures_util::{TryFutureExt, future::join_all};
 use ruma::{
-    MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, OwnedUserId, ServerName,
+    MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId,
+    ServerName,
     api::federation::event::{get_event::v1 as get_event, get_room_state::v1 as get_state},
 };
 use serde::Deserialize;
@@ -28,9 +29,9 @@ use wade_resync::{
     failure::{Failure, RemoteError, Result},
     peer_client::TEMPLATE_LIMITS,
 };
-use wade_rooms::{MembershipRecord, RoomLocks, View};
+use wade_rooms::{MembershipRecord, View};
 use wade_store::Store;
-use wade_tasks::spawn_worker;
+use wade_tasks::{Turns, spawn_worker};
 
 use super::{Remote, content_of, membership_at_peer::MembershipAtPeer, state_sieve::StateSieve};
 
@@ -57,7 +58,7 @@ enum Finding {
 
 impl Remote {
     pub(crate) async fn heed(self, mut reminders: mpsc::Receiver<Reminder>) {
-        let turns = RoomLocks::default();
+        let turns = Arc::new(Turns::new(1));
         while let Some(reminder) = reminders.recv().await {
             let (remote, turns) = (self.clone(), turns.clone());
             spawn_worker("lost membership", async move {
@@ -122,13 +123,17 @@ impl Remote {
         }
     }
 
-    async fn look_into(&self, reminder: &Reminder, turns: &RoomLocks) -> Result<(), RemoteError> {
+    async fn look_into(
+        &self,
+        reminder: &Reminder,
+        turns: &Turns<OwnedRoomId>,
+    ) -> Result<(), RemoteError> {
         let Reminder { room, user, origin, .. } = reminder;
         let Some((version, join)) = self.counted_join(reminder).await else { return Ok(()) };
         let Some(mut witnesses) = self.witnesses_to(&join, version, origin).await else {
             return Ok(());
         };
-        let _turn = turns.take(room).await;
+        let _turn = turns.take(room.clone()).await;
         let mut finding = self.poll(&witnesses, &join).await;
         if finding == Finding::Undisputed {
             // The silent one may have a kick that is still on its way to the others.

@@ -130,6 +130,11 @@ impl HeldKeys {
         self.owners_keys().any(|key| now <= key.validity.end())
     }
 
+    /// Whether any first-hand key was valid `at` that time.
+    pub(super) fn has_first_hand_at(&self, at: Timestamp) -> bool {
+        self.entries.iter().any(|(_, key)| at <= key.validity.end())
+    }
+
     /// `None` until the owner itself has answered.
     pub(super) fn announced(&self) -> Option<&Extensions> {
         self.owners_keys().next().map(|_| &self.extensions)

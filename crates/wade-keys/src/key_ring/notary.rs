@@ -10,7 +10,10 @@ use ruma::{
     api::federation::discovery::ServerSigningKeys, serde::Raw,
 };
 use serde_json::value::RawValue;
-use tokio::{task, time::Instant};
+use tokio::{
+    task,
+    time::{self, Instant},
+};
 use wade_limits::{Address, RateLimiter, RateLimits, strangers::NOTARY_FETCHES};
 
 use super::{
@@ -26,6 +29,13 @@ const OWNER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Every server in a room comes for a newcomer's keys within a second, so one signature serves all.
 const SIGNED_EVERY: Duration = Duration::from_secs(10);
 
+/// Callers for our key are a crowd while they come more often than this, and for a moment after.
+const CALLER_EVERY: Duration = Duration::from_millis(5);
+const CROWD_BEGINS: Duration = Duration::from_millis(25);
+const CROWD_LASTS: Duration = Duration::from_millis(150);
+/// Anybody can call.
+const LONGEST_WAY_GIVEN: Duration = Duration::from_secs(3);
+
 /// What a query asks about one server.
 pub struct KeyQuery {
     pub server: OwnedServerName,
@@ -36,18 +46,37 @@ pub struct KeyQuery {
 pub(super) struct Notary {
     /// Our own document, with when it was signed.
     published: Mutex<Option<(Instant, Box<RawValue>)>>,
+    /// When the callers so far would have been served, had they come no more often than a few do.
+    called_until: Mutex<Instant>,
     fetches: RateLimiter<Address>,
 }
 
 impl Notary {
     pub(super) fn new() -> Self {
         let fetches = RateLimiter::new(NOTARY_FETCHES, RateLimits::Enforced);
-        Self { published: Mutex::default(), fetches }
+        Self { published: Mutex::default(), called_until: Instant::now().into(), fetches }
     }
 }
 
 impl KeyRing {
+    /// For work that has been due `since` then. Waits while a crowd calls for our key, as a large room does
+    /// after our join: none of them hears our user before it has that.
+    pub async fn give_way_to_callers(&self, since: Instant) {
+        loop {
+            let end = *self.0.as_notary.called_until.lock() - CROWD_BEGINS;
+            let end = end.min(since + LONGEST_WAY_GIVEN);
+            if end <= Instant::now() {
+                return;
+            }
+            time::sleep_until(end).await;
+        }
+    }
+
+    /// For a caller.
     pub fn own_document(&self) -> Box<RawValue> {
+        let (now, mut until) = (Instant::now(), self.0.as_notary.called_until.lock());
+        *until = (now.max(*until) + CALLER_EVERY).min(now + CROWD_LASTS);
+        drop(until);
         let mut published = self.0.as_notary.published.lock();
         published.take_if(|(signed, _)| signed.elapsed() >= SIGNED_EVERY);
         published.get_or_insert_with(|| (Instant::now(), self.sign_own_document())).1.clone()

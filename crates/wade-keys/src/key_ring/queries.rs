@@ -5,23 +5,21 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
-    sync::{Arc, Weak},
+    sync::Arc,
     time::Duration,
 };
 
-use parking_lot::Mutex;
 use ruma::{
     MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName, ServerName,
     api::federation::discovery::get_remote_server_keys_batch::v2::{QueryCriteria, Request},
 };
 use tokio::{
-    sync::Semaphore,
     task::{self, JoinSet},
     time,
 };
 use wade_graph::Unverified;
 use wade_net::{Limits, Transport};
-use wade_tasks::spawn;
+use wade_tasks::{Turns, spawn};
 
 use super::{KeyNeed, KeyRing, document::Document, key::Key};
 
@@ -134,19 +132,18 @@ impl KeyRing {
 #[derive(Clone)]
 pub(super) struct Queries {
     transport: Transport,
-    turns: Arc<Mutex<HashMap<OwnedServerName, Weak<Semaphore>>>>,
+    turns: Arc<Turns<OwnedServerName>>,
 }
 
 impl Queries {
     pub(super) fn new(transport: Transport) -> Self {
-        Self { transport, turns: Arc::default() }
+        Self { transport, turns: Turns::new(AT_ONCE).into() }
     }
 
     /// A query that has been sent is heard out even if this is dropped, since hanging up would cost
     /// the next one a handshake.
     async fn put_in_turn(self, source: OwnedServerName, query: Request) -> Option<Vec<Document>> {
-        let turn = time::timeout(LIMITS.timeout, self.turns_at(&source).acquire_owned());
-        let turn = turn.await.ok()?;
+        let turn = time::timeout(LIMITS.timeout, self.turns.take(source.clone())).await.ok()?;
         let asking = spawn(async move {
             let _turn = turn;
             self.put(source, query).await
@@ -173,15 +170,5 @@ impl Queries {
             checked.filter(|document| asked.contains(&document.server)).collect()
         };
         task::spawn_blocking(check).await.ok()
-    }
-
-    fn turns_at(&self, source: &OwnedServerName) -> Arc<Semaphore> {
-        let mut all = self.turns.lock();
-        all.get(source).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let turns = Arc::new(Semaphore::new(AT_ONCE));
-            all.retain(|_, turns| turns.strong_count() > 0);
-            all.insert(source.clone(), Arc::downgrade(&turns));
-            turns
-        })
     }
 }

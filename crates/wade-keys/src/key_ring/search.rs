@@ -151,7 +151,9 @@ impl KeyRing {
         let are_few = owners.len() < LIKELY_TO_NEED_OTHERS;
         let slow = self.ask_owners(owners, asker, if_asked_lately).await;
         // While all owners answer late, somebody is busy. Asking others too would only add to that.
-        if let Some(lateness) = self.lateness().filter(|_| are_few) {
+        // But a user waits for the past, and only a newcomer asks about that.
+        if let Some(lateness) = self.lateness().filter(|_| are_few && key_use != KeyUse::OldEvents)
+        {
             join_all(slow.iter().map(|request| request.ends_within(lateness))).await;
         }
 
@@ -195,6 +197,7 @@ impl KeyRing {
 
 impl Search {
     async fn run(self, slow: Vec<KeyRequest>) {
+        let began = Instant::now();
         let owners = join_all(slow.iter().map(async |request| {
             request.ends_within(SILENCE).await;
             self.report();
@@ -212,6 +215,12 @@ impl Search {
 
         for need in self.unmet() {
             self.keys.0.fruitless.note(&need, &self.witnesses, self.key_use);
+        }
+        // An outsider's search may have failed for want of its turn.
+        let is_silent =
+            |need: &&KeyNeed| self.asker == Asker::Rooms && self.keys.lacks_every_key(need);
+        for need in self.needs.iter().filter(is_silent) {
+            self.keys.0.silent_signers.note_failure(&need.server, began);
         }
     }
 

@@ -3,6 +3,7 @@
 mod attacks;
 mod limits;
 mod own_memberships;
+mod silent_signers;
 mod storms;
 
 use std::{
@@ -356,4 +357,26 @@ async fn our_previous_key_is_published_as_retired() {
     let keys = Document::check(&answer, Timestamp::now()).unwrap().keys;
     let retired: Vec<_> = keys.iter().map(|key| (&*key.id, key.validity.is_retired())).collect();
     assert_eq!(retired, [("ed25519:2", false), ("ed25519:1", true)]);
+}
+
+#[tokio::test]
+async fn work_gives_way_to_a_crowd_of_callers_until_it_ends_but_not_for_ever_nor_to_a_few() {
+    let ring = World::new().ring().await;
+    tokio::time::pause();
+    let waits = async |every_ms: u64, for_ms: u64| {
+        let call = async {
+            for _ in 0..for_ms / every_ms {
+                ring.own_document();
+                tokio::time::sleep(tokio::time::Duration::from_millis(every_ms)).await;
+            }
+        };
+        let work = async {
+            tokio::time::sleep(tokio::time::Duration::from_millis(100)).await;
+            let since = tokio::time::Instant::now();
+            ring.give_way_to_callers(since).await;
+            since.elapsed().as_secs()
+        };
+        tokio::join!(call, work).1
+    };
+    assert_eq!([waits(20, 5000).await, waits(1, 1500).await, waits(1, 9000).await], [0, 1, 3]);
 }

@@ -23,7 +23,10 @@ const DRAINING: Duration = Duration::from_millis(8);
 const USED: f64 = 0.9;
 /// The pace exceeds what the link has carried by this part, and by more each time that no queue comes of it.
 const FIRST_GROWTH: f64 = 0.02;
-const MOST_GROWTH: f64 = 0.3;
+const MOST_GROWTH: f64 = 1.0;
+/// Where no pace was holding us back, what the link has carried may be only all that we had to send.
+const GROWTH_FROM_A_GUESS: f64 = 0.5;
+const GROWTHS_OF_A_SLOWER_LINK: u32 = 2;
 
 /// A delay that outlasts either of these is the way's own.
 const ROUNDS_LAST: Duration = Duration::from_mins(1);
@@ -46,6 +49,16 @@ pub(crate) struct Round {
     pub(crate) was_held: bool,
 }
 
+/// What a round shows of the link's queue.
+pub(super) enum Queue {
+    Drained,
+    /// We have made one. Without it a round takes so long.
+    Ours {
+        round_trip: Duration,
+    },
+    Unknown,
+}
+
 pub(super) struct Gauge {
     bytes_per_second: f64,
     growth: f64,
@@ -53,12 +66,13 @@ pub(super) struct Gauge {
     rounds: VecDeque<(Round, f64)>,
     /// Since the last prompt round. It follows a delay down, at a distance.
     longest_delay: Duration,
+    times_grown: u32,
 }
 
 impl Gauge {
     pub(super) fn new() -> Self {
-        let (rounds, longest_delay) = Default::default();
-        Self { bytes_per_second: FASTEST, growth: FIRST_GROWTH, rounds, longest_delay }
+        let (rounds, longest_delay, times_grown) = Default::default();
+        Self { bytes_per_second: FASTEST, growth: FIRST_GROWTH, rounds, longest_delay, times_grown }
     }
 
     pub(super) fn bytes_per_second(&self) -> f64 {
@@ -76,8 +90,7 @@ impl Gauge {
         last.is_some_and(|(it, _)| it.delay_beyond(self.round_trip()) > LATE)
     }
 
-    /// If we have made a queue, gives the round trip without one.
-    pub(super) fn hear(&mut self, round: Round) -> Option<Duration> {
+    pub(super) fn hear(&mut self, round: Round) -> Queue {
         let follows = |last: &Round| round.began < last.began + last.took + LONGEST_PAUSE;
         let last = self.rounds.back().map(|(last, _)| *last).filter(follows);
         self.rounds.retain(|(it, _)| round.began < it.began + it.took + ROUNDS_LAST);
@@ -91,23 +104,28 @@ impl Gauge {
         self.rounds.push_back((round, carried));
 
         let (pace, delay) = (self.bytes_per_second, round.delay_beyond(round_trip));
-        let last = last?;
+        let Some(last) = last else { return Queue::Unknown };
         let last_delay = last.delay_beyond(round_trip);
         if delay < PROMPT {
-            self.longest_delay = Duration::ZERO;
+            (self.longest_delay, self.times_grown) = (Duration::ZERO, 0);
+            self.bytes_per_second = pace.max(USED * most);
             if round.was_held && last.took < round.took + last.stalled + DRAINING {
-                self.bytes_per_second = (most * (1.0 + self.growth)).clamp(pace, 2.0 * pace);
+                self.bytes_per_second = self.bytes_per_second.max(most * (1.0 + self.growth));
                 self.growth = (1.5 * self.growth).min(MOST_GROWTH);
             }
-        }
-        if delay < LATE {
-            return None;
+            return Queue::Drained;
+        } else if delay < LATE {
+            return Queue::Unknown;
         }
         // One late round may be chance, and a delay that does not grow is not of our making.
-        let is_ours = (last_delay > PROMPT || delay > VERY_LATE) && delay > self.longest_delay;
+        let grows = (last_delay > PROMPT || delay > VERY_LATE) && delay > self.longest_delay;
         self.longest_delay = self.longest_delay.clamp(delay, delay + LATE);
-        if !is_ours && USED * pace <= most {
-            return None;
+        self.times_grown += u32::from(grows);
+        // Nor is one that comes while we send less than the link has carried, unless it goes on growing.
+        let is_explained = carried >= USED * most;
+        let is_ours = grows && (is_explained || self.times_grown >= GROWTHS_OF_A_SLOWER_LINK);
+        if !is_ours && (!is_explained || USED * pace <= most) {
+            return Queue::Unknown;
         }
         // If the queue grows even at less than the link has carried, then it is slower than it was.
         let lately = round.carried_since(&last, last.took.min(round.took));
@@ -116,8 +134,9 @@ impl Gauge {
         } else {
             most
         };
-        (self.bytes_per_second, self.growth) = ((USED * seen).clamp(SLOWEST, pace), FIRST_GROWTH);
-        is_ours.then_some(round_trip)
+        self.bytes_per_second = (USED * seen).clamp(SLOWEST, pace);
+        self.growth = if round.was_held { FIRST_GROWTH } else { GROWTH_FROM_A_GUESS };
+        if is_ours { Queue::Ours { round_trip } } else { Queue::Unknown }
     }
 }
 
@@ -152,6 +171,7 @@ mod tests {
         queued: f64,
         pause: f64,
         was_held: bool,
+        demand: f64,
     }
 
     /// The bytes a second that were carried, and the longest that the queue was, in seconds.
@@ -163,7 +183,7 @@ mod tests {
     impl Line {
         fn new() -> Self {
             let (gauge, now) = (Gauge::new(), Instant::now());
-            Self { gauge, now, sent: 0.0, queued: 0.0, pause: 0.0, was_held: false }
+            Self { gauge, now, sent: 0.0, queued: 0.0, pause: 0.0, was_held: false, demand: EAGER }
         }
 
         /// Each round is later by `delay()` seconds, beside the queue and a round trip of 80 ms.
@@ -172,7 +192,7 @@ mod tests {
             while self.now < start + Duration::from_secs(seconds) {
                 queue = f64::max(queue, self.queued / link);
                 let took = 0.08 + self.queued / link + delay();
-                let (time, pace) = (took.max(0.1), self.gauge.bytes_per_second().min(EAGER));
+                let (time, pace) = (took.max(0.1), self.gauge.bytes_per_second().min(self.demand));
                 let paused = self.pause.clamp(0.0, time);
                 let pace =
                     (pace * (1.0 - paused / time)).min(link + (IN_FLIGHT - self.queued) / time);
@@ -184,14 +204,18 @@ mod tests {
                     sent: self.sent as u64,
                     was_held: self.was_held,
                 };
-                let round_trip = self.gauge.hear(round);
+                let heard = self.gauge.hear(round);
                 self.now += Duration::from_secs_f64(time);
-                (self.sent, self.was_held) = (self.sent + pace * time, pace < EAGER);
+                (self.sent, self.was_held) = (self.sent + pace * time, pace < self.demand);
                 self.queued = (self.queued + (pace - link) * time).max(0.0);
                 // The account then pauses, for as long as the queue should take to drain.
-                if let Some(round_trip) = round_trip {
-                    self.pause =
-                        pace * time / self.gauge.bytes_per_second() - round_trip.as_secs_f64();
+                match heard {
+                    Queue::Ours { round_trip } => {
+                        self.pause =
+                            pace * time / self.gauge.bytes_per_second() - round_trip.as_secs_f64();
+                    }
+                    Queue::Drained => self.pause = 0.0,
+                    Queue::Unknown => {}
                 }
             }
             let carried = self.sent - self.queued - carried_before;
@@ -227,6 +251,18 @@ mod tests {
         let mut line = Line::new();
         line.run(60, 2.0 * EAGER, || 0.0);
         assert_eq!(line.gauge.bytes_per_second(), FASTEST);
+    }
+
+    #[test]
+    fn peers_that_were_slow_while_we_had_little_to_send_hardly_hold_up_a_burst() {
+        for hiccup in [&[0.5][..], &[0.1, 0.45], &[0.05, 0.2, 0.6], &[2.0]] {
+            let (mut line, mut delays) = (Line { demand: 0.3e6, ..Line::new() }, hiccup.iter());
+            line.run(5, 2.0 * EAGER, || 0.0);
+            line.run(1, 2.0 * EAGER, || delays.next().copied().unwrap_or(0.0));
+            line.demand = EAGER;
+            let rate = line.run(2, 2.0 * EAGER, || 0.0).rate;
+            assert!(rate > 0.4 * EAGER, "{rate} B/s after {hiccup:?}");
+        }
     }
 
     #[test]

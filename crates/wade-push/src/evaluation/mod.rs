@@ -12,11 +12,16 @@ mod parsed_event;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::HashMap, ops::RangeBounds};
+use std::{
+    collections::HashMap,
+    ops::RangeBounds,
+    sync::{Arc, LazyLock},
+};
 
 use ruma::{
     RoomId, UInt,
     push::{Action, AnyPushRuleRef, PushCondition, RoomMemberCountIs, Ruleset},
+    user_id,
 };
 use wade_index::words::Query;
 use wade_rooms::Result;
@@ -28,7 +33,7 @@ pub(crate) use self::{
 
 /// One user's enabled rules, from the highest priority to the lowest.
 pub(crate) struct CompiledRules {
-    rules: Vec<Rule>,
+    rules: Vec<Arc<Rule>>,
     /// The indexes of the rules that can apply in any room.
     everywhere: Vec<usize>,
     /// The indexes of those for one room, which a user may have by the thousand. Keys are lowercase.
@@ -41,7 +46,7 @@ pub(crate) struct Rule {
     /// Its conditions are split into those that are decided once for all users, and the rest.
     common: Common,
     conditions: Vec<Condition>,
-    pub actions: Vec<Action>,
+    pub actions: Arc<[Action]>,
     pub notifies: bool,
     pub highlights: bool,
     /// The words by which its events are sought in a backlog that is too long to evaluate.
@@ -51,32 +56,55 @@ pub(crate) struct Rule {
 /// The rules that can apply in one room.
 pub(crate) struct RoomRules<'r>(Vec<&'r Rule>);
 
+/// The default rules by their JSON. Users share those that they have not changed and that do not name them.
+static DEFAULTS: LazyLock<HashMap<String, Arc<Rule>>> = LazyLock::new(|| {
+    let defaults = Ruleset::server_default(user_id!("@someone:example.org"));
+    defaults.iter().filter_map(|rule| Some((json_of(rule)?, Rule::new(rule).into()))).collect()
+});
+
+fn json_of(rule: AnyPushRuleRef) -> Option<String> {
+    match rule {
+        AnyPushRuleRef::Override(rule) | AnyPushRuleRef::Underride(rule) if rule.default => {
+            serde_json::to_string(rule).ok()
+        }
+        _ => None,
+    }
+}
+
+impl Rule {
+    fn new(rule: AnyPushRuleRef) -> Self {
+        let (common, mut conditions) = conditions_of(rule);
+        // This one reads the room's power levels, so it is asked last.
+        conditions.sort_by_key(|it| matches!(it, Condition::SenderMayNotify(_)));
+        Self {
+            keywords: keywords_of(rule, &conditions),
+            common,
+            conditions,
+            actions: rule.actions().into(),
+            notifies: rule.triggers_notification(),
+            highlights: rule.triggers_highlight(),
+        }
+    }
+}
+
 impl CompiledRules {
     pub(crate) fn new(ruleset: &Ruleset) -> Self {
         let (rules, everywhere, by_room, member_counts) = Default::default();
         let mut all = Self { rules, everywhere, by_room, member_counts };
         for rule in ruleset.iter().filter(|rule| rule.enabled()) {
-            let (common, mut conditions) = conditions_of(rule);
             if let AnyPushRuleRef::Override(rule) | AnyPushRuleRef::Underride(rule) = rule {
                 all.member_counts.extend(rule.conditions.iter().filter_map(|it| match it {
                     PushCondition::RoomMemberCount(count) => Some(count.is),
                     _ => None,
                 }));
             }
-            // This one reads the room's power levels, so it is asked last.
-            conditions.sort_by_key(|it| matches!(it, Condition::SenderMayNotify(_)));
-            match conditions.iter().find_map(Condition::only_room) {
+            let shared = json_of(rule).and_then(|json| DEFAULTS.get(&json).cloned());
+            let rule = shared.unwrap_or_else(|| Rule::new(rule).into());
+            match rule.conditions.iter().find_map(Condition::only_room) {
                 Some(room) => all.by_room.entry(room.to_owned()).or_default().push(all.rules.len()),
                 None => all.everywhere.push(all.rules.len()),
             }
-            all.rules.push(Rule {
-                keywords: keywords_of(rule, &conditions),
-                common,
-                conditions,
-                actions: rule.actions().to_vec(),
-                notifies: rule.triggers_notification(),
-                highlights: rule.triggers_highlight(),
-            });
+            all.rules.push(rule);
         }
         all
     }
@@ -90,7 +118,7 @@ impl CompiledRules {
         let mut indexes = self.everywhere.clone();
         indexes.extend(self.by_room.get(&room.as_str().to_lowercase()).into_iter().flatten());
         indexes.sort_unstable();
-        RoomRules(indexes.into_iter().map(|index| &self.rules[index]).collect())
+        RoomRules(indexes.into_iter().map(|index| &*self.rules[index]).collect())
     }
 }
 

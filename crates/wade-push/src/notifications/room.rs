@@ -44,7 +44,7 @@ pub(super) struct RoomProgress {
 }
 
 impl RoomProgress {
-    /// Goes on from `known`, unless a correction or a new join, the user's or the server's, has made
+    /// Goes on from `known`, unless a correction or the user's new join has made
     /// that untrue, the index now has mentions that it lacked, or the members can now be counted.
     pub(super) fn resume(
         known: Option<Self>,
@@ -54,9 +54,6 @@ impl RoomProgress {
     ) -> Result<Self> {
         let user = &*preferences.user_id;
         let (revision, position) = (view.status().revision, view.status().position);
-        // Rows are walked by number, and 2^40 numbers lie between two participations.
-        let known =
-            known.filter(|it| it.evaluated_until.participation() >= mark.log_end.participation());
         let mut known = known.map(|it| it.without_the_withdrawn(view, user)).transpose()?.flatten();
         if let Some(end) = known.as_ref().and_then(|known| known.unfiled_until)
             && mentions::filed_until(view, end)? >= end
@@ -294,7 +291,7 @@ impl RoomProgress {
         Ok(Rows { earlier, start })
     }
 
-    /// The notifications in `rows` up to `mark`, which must have been evaluated.
+    /// Adds the notifications in `rows` up to `mark`, which must have been evaluated, to those `found` before them.
     pub(super) fn list(
         &self,
         timelines: &Timelines,
@@ -302,10 +299,10 @@ impl RoomProgress {
         view: &View,
         rows: Rows,
         mark: Mark,
+        mut found: Vec<Notification>,
     ) -> Result<Vec<Notification>> {
         let earlier = self.earlier(preferences, view, &rows, mark)?;
         let evaluator = Evaluator::new(preferences, &earlier, view, &self.stay);
-        let mut found: Vec<Notification> = Vec::new();
         timelines.visit(view, rows, mark, |event| {
             event.redacts.into_iter().for_each(|target| found.retain(|it| it.log_index != target));
             found.extend(evaluator.listing(event)?.map(|rule| Notification {
@@ -313,14 +310,13 @@ impl RoomProgress {
                 time: event.time,
                 actions: rule.actions.clone(),
                 is_highlight: rule.highlights,
-                is_read: !self.unread.contains(&event.thread, event.log_index),
             }));
             Ok(())
         })?;
         Ok(found)
     }
 
-    /// The same for one row.
+    /// The notification in one row, if any.
     pub(super) fn list_row(
         &self,
         timelines: &Timelines,
@@ -330,7 +326,14 @@ impl RoomProgress {
         mark: Mark,
     ) -> Result<Vec<Notification>> {
         let rows = Rows { earlier: Vec::new(), start: row };
-        self.list(timelines, preferences, view, rows, Mark { log_end: row.next(), ..mark })
+        self.list(
+            timelines,
+            preferences,
+            view,
+            rows,
+            Mark { log_end: row.next(), ..mark },
+            Vec::new(),
+        )
     }
 
     pub(super) fn weight(&self) -> usize {

@@ -10,7 +10,7 @@ use crate::evaluation::Glob;
 const MAX_DISPLAY_NAME_CHARS: usize = 256;
 
 pub(super) struct Stay {
-    /// Nothing from before the user's join notifies them.
+    /// Nothing from before the user's join notifies them. The server may have joined again since.
     pub joined_at: LogIndex,
     /// Each display name with the row from which it held, the newest first.
     names: Vec<(LogIndex, Option<Glob>)>,
@@ -23,11 +23,12 @@ impl Stay {
         struct Content {
             displayname: String,
         }
-        let first_live = LogIndex::start_of(mark.log_end.participation());
-        let mut stay = Self { joined_at: first_live, names: Vec::new() };
+        let first_live = |row: LogIndex| LogIndex::start_of(row.participation());
+        let mut stay = Self { joined_at: first_live(mark.log_end), names: Vec::new() };
         let mut next = member.map(|index| view.event(index)).transpose()?;
         while let Some(join) = next.filter(|it| it.membership() == Some(Membership::Join)) {
-            let row = view.meta(join.index)?.log_index.unwrap_or_default().max(first_live);
+            let row = view.meta(join.index)?.log_index;
+            let row = row.map_or(first_live(stay.joined_at), |row| row.max(first_live(row)));
             let from = stay.names.last().map_or(row, |&(later, _)| row.min(later));
             let name = join.content_as().map(|Content { displayname }| displayname);
             let name = name.filter(|it| (1..=MAX_DISPLAY_NAME_CHARS).contains(&it.chars().count()));

@@ -100,7 +100,8 @@ impl Pending {
             has_new_preferences,
         };
         pending.unread_rooms.retain(|id| rooms.by_id.contains_key(id));
-        for (id, room) in ids.into_iter().filter_map(|id| rooms.by_id.get_key_value(id)) {
+        for room in ids.into_iter().filter_map(|id| rooms.by_id.get(id)) {
+            let id = &room.record.room_id;
             let is_unread = match (room.record.membership, &room.source) {
                 (Membership::Join, Source::Graph(room)) => pending.add_events(
                     recipient,
@@ -168,7 +169,7 @@ impl Pending {
                 self.pushes.push(Push {
                     room_id: view.id().to_owned(),
                     event_id: event.id().to_owned(),
-                    actions: notification.actions.clone(),
+                    actions: notification.actions.to_vec(),
                     details: details(user, event.json(), state),
                     event: event.json().to_owned(),
                     was_withheld,

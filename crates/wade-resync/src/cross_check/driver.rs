@@ -95,6 +95,8 @@ pub(super) struct Driver {
     /// The servers that could not tell a supplied state, each with the states for which it has been
     /// [heard on the present one](by_present) instead.
     later_servers: HashMap<OwnedServerName, Vec<EventIndex>>,
+    /// Each with the participation in which it was.
+    asked_about_settings: HashMap<OwnedServerName, u32>,
     news: Arc<Notify>,
     is_hurried: Arc<AtomicBool>,
     disputes: mpsc::Receiver<OwnedServerName>,
@@ -130,6 +132,7 @@ impl Driver {
             forgeries,
             out_since,
             later_servers,
+            asked_about_settings: HashMap::new(),
             news,
             is_hurried,
             disputes,
@@ -271,6 +274,9 @@ impl Driver {
         let alarm = match effect {
             Effect::Hear(witness, events) => {
                 let findings = self.hear(&witness, &events, candidates).await;
+                if witness.role == Role::Vouched && !findings.answered.is_empty() {
+                    self.ask_about_settings(&witness.server).await;
+                }
                 self.machine.heard(&witness, &events, &findings.answered);
                 if findings.has_denied {
                     self.later_servers.entry(witness.server.clone()).or_default();
@@ -313,6 +319,21 @@ impl Driver {
             Some(()) = OptionFuture::from(alarm) => {}
         }
         Ok(())
+    }
+
+    /// Once for each join. A slow answer still counts, but holds up no other witness.
+    async fn ask_about_settings(&mut self, witness: &OwnedServerName) {
+        let participation = self.room.status().log_end.participation();
+        if self.asked_about_settings.insert(witness.clone(), participation) == Some(participation) {
+            return;
+        }
+        let source = self.peer_clients.source(&self.room, witness.clone());
+        let asking = spawn(async move {
+            if let Err(failure) = source.learn_of_redacted_settings().await {
+                tracing::debug!(room = %source.room.id(), "its settings are not compared: {failure}");
+            }
+        });
+        time::timeout(PROMPT, asking).await.ok();
     }
 
     async fn settle_by_history(&self, candidates: &[Candidate]) -> Result<()> {

@@ -334,9 +334,11 @@ impl Driver {
         let (PeerClients { backlogs, overload, .. }, room) = (&self.peer_clients, self.room.id());
         self.gaps.expect_backlog(backlogs.flows_until(room).max(overload.lasts_until(room)));
         self.gaps.expect_lag(self.room.lag().lasts_until());
+        self.gaps.expect_spooled(self.room.lag().spool_front());
         for effect in self.gaps.step(Instant::now(), input, &mut self.sources) {
             match effect {
                 missing_events::Effect::Ask(request) => {
+                    tracing::debug!(server = %request.server, question = ?request.question, "asking");
                     let source = self.peer_clients.source(&self.room, request.server.clone());
                     let is_in_a_crowd = self.resync.is_some()
                         && self.wants.len() >= missing_events::CROWD
@@ -460,7 +462,7 @@ impl Driver {
                 let rest = self.batches.end(Instant::now(), batch, outcome.ok());
                 self.seek_singly(rest);
             }
-            Done::Asked(request, Ok(Answer { size, events })) => {
+            Done::Asked(request, Ok(Answer { size, events, silent_signer })) => {
                 if let Question::Gap { before, limit } = &request.question
                     && events.len() >= *limit
                 {
@@ -472,10 +474,11 @@ impl Driver {
                 let is_in_vain = events.is_empty();
                 let brought = events.iter().map(|event| event.id().to_owned()).collect();
                 self.give_to_room(events, request.server.clone());
-                self.step_gaps(missing_events::Input::Ended(
-                    request,
-                    missing_events::Outcome::Answered { size, brought },
-                ));
+                let outcome = match silent_signer {
+                    Some(signer) => missing_events::Outcome::Keyless(signer),
+                    None => missing_events::Outcome::Answered { size, brought },
+                };
+                self.step_gaps(missing_events::Input::Ended(request, outcome));
                 if is_in_vain {
                     self.give_up_on_the_lost();
                 }

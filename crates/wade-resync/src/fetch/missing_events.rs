@@ -4,6 +4,7 @@
 //! asked every so often, at intervals that grow with the age of the want. The only copy may be on a
 //! server that is no longer in the room, so after a while those take turns beside the members.
 
+mod key_turns;
 pub(crate) mod search;
 
 use std::{
@@ -14,9 +15,12 @@ use std::{
 use quick_cache::unsync::Cache;
 use ruma::{EventId, OwnedEventId, OwnedServerName};
 use wade_limits::{RateLimiter, RateLimits, members};
-use wade_rooms::{Lag, MissingEvent, NeededAs};
+use wade_rooms::{Lag, MissingEvent, NeededAs, SpoolFront};
 
-use self::search::{FIRST_PAGE, MEMBERS_ONLY, Search};
+use self::{
+    key_turns::KeyTurns,
+    search::{FIRST_PAGE, MEMBERS_ONLY, Search},
+};
 use super::{agenda::Agenda, sources::Sources};
 use crate::peer_client::{Copies, Question, STEPS_BEFORE_ASKING_FOR_ALL};
 
@@ -41,6 +45,11 @@ const WALK_AFTER_A_SHORT_PAGE: u32 = 128;
 
 /// A peer could serve an endless backlog of its own making.
 const LONGEST_DEFERRAL: Duration = Duration::from_secs(60);
+
+/// A keyless event is in no backlog, and holds up all that is. So for [`AMONG_THE_KEYLESS`] after a parent has
+/// proved to be one, no search gives way for longer than this.
+const DEFERRAL_AMONG_THE_KEYLESS: Duration = Duration::from_secs(1);
+const AMONG_THE_KEYLESS: Duration = Duration::from_secs(10);
 
 /// How soon a search that has given way to a backlog notices that the backlog has ended.
 const LOOK_AGAIN: Duration = Duration::from_millis(400);
@@ -71,6 +80,8 @@ pub(super) enum Outcome {
         size: usize,
         brought: Vec<OwnedEventId>,
     },
+    /// The answer had the event. The room goes on without it until this server's key comes.
+    Keyless(OwnedServerName),
     Refused,
     Unreachable,
 }
@@ -117,12 +128,15 @@ pub(super) struct Gaps {
     /// See [`members::SEARCHES_ELSEWHERE`].
     elsewhere: RateLimiter<OwnedServerName>,
 
+    key_turns: KeyTurns,
+    last_keyless_parent: Option<Instant>,
     trails: Cache<OwnedEventId, Trail>,
     /// The events for which all that they lack has been asked in one request.
     asked_for_all: Cache<(OwnedEventId, NeededAs), ()>,
     join: Option<OwnedEventId>,
     backlog_until: Option<Instant>,
     behind_until: Option<Instant>,
+    spool_front: Option<SpoolFront>,
     /// Whether none of our users is in the room.
     is_out: bool,
     /// Peers refuse a server that is out nearly everything. So from a refusal until the next find, the searches
@@ -158,11 +172,14 @@ impl Gaps {
             total_in_flight: 0,
             gaps_in_flight: 0,
             elsewhere: RateLimiter::new(members::SEARCHES_ELSEWHERE, RateLimits::Enforced),
+            key_turns: KeyTurns::default(),
+            last_keyless_parent: None,
             trails: Cache::new(REMEMBERED),
             asked_for_all: Cache::new(REMEMBERED),
             join: None,
             backlog_until: None,
             behind_until: None,
+            spool_front: None,
             is_out: false,
             next_shared_turn: None,
             wants_former_servers: false,
@@ -185,6 +202,11 @@ impl Gaps {
     /// The room is [behind](Lag), so no parent is asked for before `until`.
     pub(super) fn expect_lag(&mut self, until: Option<Instant>) {
         self.behind_until = until;
+    }
+
+    /// No parent is asked for that the room is likely to find in its own spool.
+    pub(super) fn expect_spooled(&mut self, front: Option<SpoolFront>) {
+        self.spool_front = front;
     }
 
     pub(super) fn expect_refusals(&mut self, is_out: bool) {
@@ -222,7 +244,9 @@ impl Gaps {
         while self.total_in_flight < MAX_IN_FLIGHT
             && let Some(event) = self.agenda.pop_due(now)
         {
-            if let Some(until) = self.put_off(now, &event) {
+            if let Some(until) =
+                self.put_off(now, &event).or_else(|| self.next_key_turn(now, &event))
+            {
                 self.agenda.set(&event, until);
                 continue;
             }
@@ -259,8 +283,32 @@ impl Gaps {
             until.filter(|&until| is_parent && now < until && now < search.since + longest)
         };
         let for_backlog = holds(self.backlog_until, LONGEST_DEFERRAL);
-        let until = holds(self.behind_until, Lag::LONGEST_WAIT).or(for_backlog);
-        until.map(|until| until.min(now + LOOK_AGAIN))
+        let mut until = holds(self.behind_until, Lag::LONGEST_WAIT).or(for_backlog);
+        if self.last_keyless_parent.is_some_and(|last| now < last + AMONG_THE_KEYLESS) {
+            until = holds(until, DEFERRAL_AMONG_THE_KEYLESS);
+        }
+        let beyond = self.spool_front.filter(|front| front.depth < search.want.depth);
+        holds(beyond.map(|front| front.until), Lag::LONGEST_WAIT)
+            .or(until.map(|until| until.min(now + LOOK_AGAIN)))
+    }
+
+    /// `None` if the search may ask now. The room may have forgotten what it was told, so none is put off for good.
+    fn next_key_turn(&mut self, now: Instant, event: &EventId) -> Option<Instant> {
+        let search = self.searches.get(event)?;
+        let latest = search.last_asked? + search.longest_pause();
+        let next = self.key_turns.take(now, search.silent_signer.as_ref()?).err()?;
+        Some(next.min(latest)).filter(|&next| now < next)
+    }
+
+    /// An event of `signer` has verified, so the others that lacked its key will too.
+    fn end_key_turns(&mut self, now: Instant, signer: OwnedServerName) {
+        if self.key_turns.note_verified(&signer) {
+            for (event, search) in &mut self.searches {
+                if search.silent_signer.take_if(|it| *it == signer).is_some() {
+                    self.agenda.set(event, now);
+                }
+            }
+        }
     }
 
     fn awaits_shared_turn(&mut self, now: Instant, event: &EventId) -> bool {
@@ -275,6 +323,14 @@ impl Gaps {
     }
 
     fn begin(&mut self, now: Instant, event: OwnedEventId, want: MissingEvent) {
+        // The room has been told of it, unless it was only a hole then.
+        if let Some(search) = self.searches.get_mut(&event)
+            && search.silent_signer.is_some()
+            && (want.needed_as == search.want.needed_as || want.needed_as == NeededAs::Hole)
+        {
+            (search.trail.need, search.want) = (want.needed_as, want);
+            return;
+        }
         let trail = self.trails.get(&want.cited_by);
         let head_start = trail.map_or(Duration::ZERO, |it| LONGEST_HEAD_START.min(now - it.began));
         let trail = trail.filter(|trail| trail.need == want.needed_as);
@@ -292,7 +348,10 @@ impl Gaps {
     }
 
     fn strand(&mut self, now: Instant, parent: &EventId) -> Option<Effect> {
-        let search = self.searches.get_mut(parent).filter(|search| search.is_hopeless(now))?;
+        let search = self
+            .searches
+            .get_mut(parent)
+            .filter(|it| it.is_hopeless(now) && it.silent_signer.is_none())?;
         let (want, is_news) = (&search.want, !std::mem::replace(&mut search.is_stranded, true));
         (is_news && want.needed_as == NeededAs::Parent)
             .then(|| Effect::Stranded { event: want.cited_by.clone(), origin: want.origin.clone() })
@@ -367,7 +426,10 @@ impl Gaps {
         wanted: OwnedEventId,
         sources: &Sources,
     ) -> Option<Request> {
-        let search = self.searches.get_mut(&wanted).filter(|it| now >= it.since + MEMBERS_ONLY)?;
+        let search = self
+            .searches
+            .get_mut(&wanted)
+            .filter(|it| now >= it.since + MEMBERS_ONLY && it.silent_signer.is_none())?;
         self.wants_former_servers = true;
         let server = sources.former[search.last_resorts.checked_rem(sources.former.len())?].clone();
         if self.total_in_flight >= CROWD / 2
@@ -398,8 +460,13 @@ impl Gaps {
         } else if !matches!(outcome, Outcome::Refused) {
             sources.last_hope = Some(now);
         }
+        let mut was_silent = None;
         if let Some(search) = self.searches.get_mut(&wanted) {
             search.outstanding.retain(|asked| *asked != server);
+            // One that is no longer served gives up its turns, or it might take them all.
+            if matches!(question, Question::Event(..)) {
+                was_silent = search.silent_signer.take();
+            }
             // Silence denies nothing: when a partition heals, the gap must be filled and not skipped.
             if !matches!(outcome, Outcome::Unreachable) {
                 search.first_denied.get_or_insert(now);
@@ -422,6 +489,9 @@ impl Gaps {
                     Question::Gap { .. } => (1, WALK_AFTER_A_SHORT_PAGE),
                     Question::AuthChain(_) => (1, STEPS_BEFORE_ASKING_FOR_ALL),
                 };
+                if let Some(signer) = was_silent.filter(|_| !brought.is_empty()) {
+                    self.end_key_turns(now, signer);
+                }
                 for event in brought {
                     self.next_shared_turn = None;
                     if let Some(search) = self.searches.get_mut(&event) {
@@ -430,6 +500,16 @@ impl Gaps {
                         self.agenda.set(&event, due);
                     }
                     self.trails.insert(event, Trail { steps, longest_walk, ..trail });
+                }
+            }
+            Outcome::Keyless(signer) => {
+                sources.answered(&server);
+                self.key_turns.note_keyless(now, &signer);
+                if let Some(search) = self.searches.get_mut(&wanted) {
+                    if was_silent.is_none() && trail.need == NeededAs::Parent {
+                        self.last_keyless_parent = Some(now);
+                    }
+                    search.silent_signer = Some(signer);
                 }
             }
             Outcome::Refused if self.is_out => _ = self.next_shared_turn.get_or_insert(now),

@@ -11,7 +11,7 @@ use ruma::OwnedEventId;
 use tokio::{sync::mpsc, time};
 use wade_graph::{FullState, Membership};
 use wade_protocol::states;
-use wade_rooms::{Lacking, Room, StateIds, SuppliedState};
+use wade_rooms::{Lacking, Room, StateIds, SuppliedState, View};
 
 use super::{
     shortcut::Shortcut,
@@ -24,8 +24,8 @@ use crate::{
     report::ResyncReports,
 };
 
-/// A join has twenty parents at most, and each check asks every Wade witness.
-const CHECKED_AT_ONCE: usize = 5;
+/// A join has ten parents as a rule, and each check asks every Wade witness.
+const CHECKED_AT_ONCE: usize = 10;
 /// Each state takes a few turns of the room's writer, which those that are assembled together share.
 const ASSEMBLED_AT_ONCE: usize = 32;
 /// Once the requested state is assembled, the rest of its batch is given up after this long without
@@ -120,7 +120,10 @@ impl StateRequest {
             }
             accounts = answers;
         }
-        if *lane == Lane::Plain && !self.is_first && self.take_shortcut().await? {
+        if *lane == Lane::Plain
+            && !self.is_first
+            && (self.take_shortcut().await? || self.is_overtaken().await?)
+        {
             return Ok(Outcome::Supplied);
         }
         let mut learned = self.learn_one().await;
@@ -145,6 +148,20 @@ impl StateRequest {
                 Ok(Outcome::Unusable)
             }
         }
+    }
+
+    /// Whether another request has brought this state. Ours is then cancelled, but only once the driver
+    /// has seen that, and a plain server builds its whole list though we hang up.
+    async fn is_overtaken(&self) -> wade_rooms::Result<bool> {
+        let event = self.request.event.clone();
+        if self.room.watch().borrow().boundary_events.contains_key(&event) {
+            return Ok(false);
+        }
+        let has_it = move |view: &View| {
+            let meta = view.find(&event)?.map(|it| view.meta(it.index)).transpose()?;
+            Ok(meta.is_some_and(|it| it.supplied().is_some()))
+        };
+        self.room.read(has_it).await
     }
 
     async fn learn_one(&self) -> Result<Result<FullState, Lacking>> {
@@ -244,6 +261,9 @@ impl StateRequest {
             true => states.next().await,
             false => time::timeout(PATIENCE_WITH_THE_REST, states.next()).await.unwrap_or(None),
         } {
+            if let Ok(Err(lacking)) = &state {
+                tracing::debug!(events = events.len(), "a listed state is unusable: {lacking}");
+            }
             let is_requested = events.extract_if(.., |it| it == event).count() > 0;
             if let (&Ok(Ok(state)), false) = (&state, events.is_empty()) {
                 assembled.send(events.into_iter().map(|it| (it, state)).collect()).ok();

@@ -2,6 +2,8 @@
 
 use std::{mem, pin::pin, sync::Arc, time::Duration};
 
+use bytes::Bytes;
+use futures_util::TryFutureExt;
 use http::StatusCode;
 use parking_lot::Mutex;
 use ruma::ServerName;
@@ -10,6 +12,7 @@ use wade_graph::{Digest, VerifyKey};
 use wade_keys::KeyNeed;
 use wade_net::Limits;
 use wade_protocol::{chunk::Request, digest::EncodedDigest, manifest::Manifest};
+use wade_tasks::{blocking, joined};
 
 use super::PeerClient;
 use crate::{
@@ -25,6 +28,9 @@ const SEEDER_TIMEOUT: Duration = Duration::from_millis(2500);
 const SEEDERS_PER_CHUNK: usize = 2;
 
 const PAUSE_WHEN_BUSY: Duration = Duration::from_millis(500);
+/// A crowded state source closes a connection now and then. To give it up for that would have a plain
+/// server asked for the whole state (journal/starved-servers.md).
+const RETRIES: u32 = 2;
 /// How soon a chunk that nobody can be asked for looks for a seeder again.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A state source that is busy for this long is no better than a silent one.
@@ -71,7 +77,7 @@ impl<'a> Download<'a> {
 
     /// Puts the chunk in stock, and gives the keys that its events need.
     pub(super) async fn fetch(&self, digest: Digest) -> Result<Vec<KeyNeed>> {
-        let deadline = Instant::now() + BUSY_TIMEOUT;
+        let (deadline, mut retries) = (Instant::now() + BUSY_TIMEOUT, 0..RETRIES);
         loop {
             if let Some(needs) = self.ask_seeders(digest).await? {
                 return Ok(needs);
@@ -98,6 +104,11 @@ impl<'a> Download<'a> {
                 Err(busy) if busy.anybodys_refusal().is_some_and(|it| it.status == 429) => {
                     time::sleep(PAUSE_WHEN_BUSY).await;
                 }
+                Err(Failure::Peer(_, wade_net::Error::Unreachable(_)))
+                    if retries.next().is_some() =>
+                {
+                    time::sleep(PAUSE_WHEN_BUSY).await;
+                }
                 // As for a chunk that would be too large. The state may still be had whole, unless
                 // the refusal is because we are no longer in the room.
                 Err(Failure::Peer(source, wade_net::Error::Refused(refusal)))
@@ -117,10 +128,12 @@ impl<'a> Download<'a> {
     /// It packs one chunk at a time, so it is not late with this one while others keep coming.
     async fn ask_source(&self, request: Request, digest: Digest) -> Result<Vec<KeyNeed>> {
         let (source, mut since) = (&self.source.server, Instant::now());
-        let mut answer = pin!(self.ask(source, request, digest, BUSY_TIMEOUT.max(self.timeout)));
+        let mut answer = pin!(self.ask(source, request, BUSY_TIMEOUT.max(self.timeout)));
         loop {
             if let Ok(answer) = time::timeout_at(since + self.timeout, &mut answer).await {
-                return answer.inspect(|_| *self.heard.lock() = Instant::now());
+                let sealed = answer?;
+                *self.heard.lock() = Instant::now();
+                return self.stock(source, digest, sealed).await;
             }
             let heard = *self.heard.lock();
             if heard <= mem::replace(&mut since, heard) {
@@ -134,7 +147,8 @@ impl<'a> Download<'a> {
         while tried.len() < SEEDERS_PER_CHUNK {
             let asked = Instant::now();
             let Some(seeder) = self.seeders.lock().choose(asked, &tried) else { break };
-            let outcome = self.ask(&seeder, self.request_for(digest), digest, SEEDER_TIMEOUT).await;
+            let answer = self.ask(&seeder, self.request_for(digest), SEEDER_TIMEOUT);
+            let outcome = answer.and_then(|sealed| self.stock(&seeder, digest, sealed)).await;
             self.seeders.lock().ended(Instant::now(), &seeder, asked, service(&outcome));
             match outcome {
                 Err(failure @ Failure::Peer(..)) => tracing::debug!("no chunk from {failure}"),
@@ -150,29 +164,32 @@ impl<'a> Download<'a> {
         Request::new(room, self.snapshot, EncodedDigest::from(digest).to_string())
     }
 
-    async fn ask(
+    async fn ask(&self, server: &ServerName, request: Request, timeout: Duration) -> Result<Bytes> {
+        let limits = Limits { timeout, max_bytes: MAX_JSON_BYTES as u64 };
+        let answer = self.source.clients.transport.send_for_bytes(server, request, limits).await;
+        Ok(answer.map_err(Failure::at(server))?.into_body())
+    }
+
+    /// Checks the chunk that `server` has given, and puts it in stock. The time for that is ours.
+    async fn stock(
         &self,
         server: &ServerName,
-        request: Request,
         digest: Digest,
-        timeout: Duration,
+        sealed: Bytes,
     ) -> Result<Vec<KeyNeed>> {
         let PeerClient { clients, room, .. } = self.source;
         let (id, snapshot) = (room.id().to_owned(), self.snapshot);
-        let limits = Limits { timeout, max_bytes: MAX_JSON_BYTES as u64 };
-        let answer = clients.transport.send_for_bytes(server, request, limits).await;
-        let sealed = answer.map_err(Failure::at(server))?.into_body();
-
         let (chunk_file, key, server) = (self.chunk_file.clone(), self.key, server.to_owned());
         let reports = clients.reports.clone();
-        room.read(move |_| {
+        // In no queue. Behind a starved server's live events, its source would seem slow.
+        let inspect = move || {
             let needs = chunk::inspect(Name { room: &id, snapshot, digest }, &sealed, &key);
             let needs = needs.ok_or_else(|| Failure::bad_answer(&server, "a chunk is forged"))?;
             chunk_file.put(digest, &sealed)?;
             reports.chunk_came(&id, &server);
             Ok(needs)
-        })
-        .await
+        };
+        joined(blocking(inspect)).await
     }
 }
 

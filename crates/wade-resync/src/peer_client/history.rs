@@ -39,12 +39,19 @@ pub struct RawPage {
 }
 
 impl RawPage {
+    /// For events from before our join that a peer has given in another way.
+    pub fn of(events: impl Iterator<Item = Unverified>) -> Self {
+        let events = events.map(|event| (event.json().to_owned(), event));
+        let events = events.map(|(json, event)| (event, json)).collect();
+        Self { events, rejected: Vec::new(), lacking: None }
+    }
+
     pub fn links(&self) -> impl Iterator<Item = Link> {
         self.events.iter().map(|(event, _)| Link::of(event.claimed()))
     }
 
     /// Its events, of which only what their IDs cover can be relied on.
-    pub(crate) fn claimed(&self) -> impl Iterator<Item = &Pdu> {
+    pub fn claimed(&self) -> impl Iterator<Item = &Pdu> {
         self.events.iter().map(|(event, _)| event.claimed())
     }
 
@@ -174,6 +181,9 @@ impl PeerClient {
         let (source, room) = (self.by(Route::Backfill).before_our_join(), &self.room);
         let links = Vec::from_iter(page.links());
         let ids = Vec::from_iter(links.iter().map(|link| link.id.clone()));
+        let boundary = room.status().join_boundary;
+        let changes = page.claimed().filter(|it| it.state_key().is_some() && boundary.is_after(it));
+        let changes = Vec::from_iter(changes.map(Pdu::hash));
         let (mut disowned, mut bare, mut wanted) = (page.rejected, Vec::new(), Vec::new());
         for (event, json) in page.events {
             let is_bare = event.body() == Body::Redacted && event.claimed().state_key().is_none();
@@ -193,12 +203,15 @@ impl PeerClient {
         let others = Vec::from_iter(ids.iter().filter(|&id| !has_key.contains(id)).cloned());
         disowned.extend(room.read(move |view| held_on_nobodys_word(view, others)).await?);
         // What is no history may yet be added as a missing parent, and nobody then asks for it.
-        let boundary = room.status().join_boundary;
         let news = verified.iter().filter(|copy| !boundary.is_after(copy));
         join_all(news.map(|copy| self.recover_content_later(copy))).await;
         verified.extend(members.into_iter().filter(|it| !has_key.contains(it.id())));
         source.hold(verified).await?;
         let unusable = room.read(move |view| unusable_ancestors(view, &from, links)).await?;
+        // The page's states are asked for one by one, and each would wait anew for the key of its own.
+        for change in changes.into_iter().filter(|it| unusable.contains_key(&it.event_id())) {
+            self.clients.keyless_since.age(change);
+        }
         let withheld = room.read(|view| held_whole(view, bare.into_iter())).await?;
         Ok(History { events: ids, disowned, withheld, unusable, ..History::default() })
     }

@@ -28,8 +28,10 @@ impl PeerClient {
         let (mut unvisited, mut seen) = (event.claimed().prev_events().to_vec(), BTreeSet::new());
         while let Some(id) = unvisited.pop() {
             let Some(hash) = EventHash::of(&id).filter(|&hash| seen.insert(hash)) else { continue };
-            let may_be_passed =
-                seen.len() <= MOST_IN_A_TURN && !self.room.read(move |view| view.has(hash)).await?;
+            // One that the room seeks has a search of its own.
+            let may_be_passed = seen.len() <= MOST_IN_A_TURN
+                && !self.room.watch().borrow().missing.contains_key(&id)
+                && !self.room.read(move |view| view.has(hash)).await?;
             let ancestor = if may_be_passed { self.keyless_like(event, &id).await } else { None };
             // The room gives a change of state its own time, which a message has not had.
             match ancestor.filter(|it| run.is_change || it.listed().is_none()) {

@@ -2,16 +2,20 @@
 //!
 //! Anybody can invent such an event. So it takes a witness that has it, and a sender with the power to make it.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use ruma::OwnedServerName;
+use tokio::time;
 use wade_graph::{EventHash, Pdu, Unverified};
 use wade_keys::{Refused, Route, Witnesses};
 use wade_rooms::{Arrival, View};
 
-use super::{PeerClient, Sighting, unusable::SILENCE};
+use super::{PeerClient, Sighting, question::LIMITS, unusable::SILENCE};
 use crate::failure::Result;
+
+/// For one that gives us no key either. The room's graph waits meanwhile, and a later denial still counts.
+const FOR_A_SILENT_AUTHOR: Duration = Duration::from_secs(2);
 
 /// What the witnesses say of one event.
 enum Testimony {
@@ -91,7 +95,9 @@ impl PeerClient {
     /// key ID that does not exist. `None` if the author is out of reach.
     async fn is_disowned(&self, event: &Pdu) -> Option<bool> {
         let author = self.clients.source(&self.room, event.sender().server_name().to_owned());
-        match author.sighting(event.id()).await {
+        let is_silent = !self.clients.keys.sought_in_vain_for(&author.server).is_zero();
+        let wait = if is_silent { FOR_A_SILENT_AUTHOR } else { LIMITS.timeout };
+        match time::timeout(wait, author.sighting(event.id())).await.ok()? {
             Sighting::Silent => None,
             sighting => Some(matches!(sighting, Sighting::Denied)),
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ruma::{
-    EventId, OwnedEventId, UInt,
+    OwnedEventId, OwnedServerName, UInt,
     api::federation::{
         authorization::get_event_authorization,
         discovery::get_server_version,
@@ -12,10 +12,9 @@ use ruma::{
 };
 use serde_json::value::RawValue;
 use wade_graph::{Body, Verified};
-use wade_keys::verify::{self, Refused};
 use wade_limits::sizes;
 use wade_net::{FederationRequest, Limits};
-use wade_rooms::{KeySearch, NeededAs, View};
+use wade_rooms::View;
 
 use super::PeerClient;
 
@@ -51,11 +50,20 @@ pub enum Copies {
     Any,
 }
 
+impl Copies {
+    fn include(self, copy: &Verified) -> bool {
+        self == Self::Any || copy.body() == Body::Intact
+    }
+}
+
 pub struct Answer {
     /// How many events the server sent.
     pub size: usize,
     /// Those that verify and are not held.
     pub events: Vec<Verified>,
+    /// The server without whose key no copy of the event that was asked for can verify. It is named once the room has
+    /// been told all that it needs to go on without that event.
+    pub silent_signer: Option<OwnedServerName>,
 }
 
 impl PeerClient {
@@ -70,15 +78,14 @@ impl PeerClient {
 
     pub(super) async fn ask_only(&self, question: Question) -> Result<Answer> {
         let room = self.room.id().to_owned();
-        let mut asked_for = None;
         let (pdus, copies) = match question {
             Question::Event(id, copies) => {
                 let limits = Limits { max_bytes: sizes::EVENT_AS_RECEIVED as u64, ..LIMITS };
                 let request = get_event::v1::Request::new(id.clone());
                 let pdu = self.send_within(request, limits).await?.pdu;
-                self.report_if_keyless(&id, &pdu, KeySearch::UnderWay).await?;
-                asked_for = Some((id, pdu.clone()));
-                (vec![pdu], copies)
+                let mut answer = self.take_single(&id, pdu).await?;
+                answer.events.retain(|event| copies.include(event) && event.id() == id);
+                return Ok(answer);
             }
             Question::AuthChain(id) => {
                 let request = get_event_authorization::v1::Request::new(room, id);
@@ -91,69 +98,8 @@ impl PeerClient {
         };
         let size = pdus.len();
         let mut events = self.clients.verifier.sift(&self.way_in(), &self.room, pdus).await?;
-        if let Some((id, pdu)) = asked_for.as_ref().filter(|_| events.is_empty()) {
-            self.report_if_keyless(id, pdu, KeySearch::Failed).await?;
-            events.extend(self.replace_or_do_without(id, pdu).await?);
-        }
-        events.retain(|event| copies == Copies::Any || event.body() == Body::Intact);
-        events.retain(|event| asked_for.as_ref().is_none_or(|(id, _)| id == event.id()));
-        Ok(Answer { size, events })
-    }
-
-    /// Tells the room if `pdu` is an event that it lacks, and that no key at hand verifies. Once the `search` has
-    /// failed any other refusal counts too, since the room may have built on the event all the same.
-    async fn report_if_keyless(
-        &self,
-        id: &EventId,
-        pdu: &RawValue,
-        search: KeySearch,
-    ) -> Result<()> {
-        let needed_as = self.room.watch().borrow().missing.get(id).map(|it| it.needed_as);
-        let is_awaited = needed_as.is_some_and(|needed_as| needed_as != NeededAs::Hole);
-        let has_failed = search == KeySearch::Failed;
-        if (is_awaited || has_failed)
-            && let Ok(event) = verify::parse(self.room.version(), self.room.id(), pdu)
-            && event.id() == id
-            && (is_awaited || event.listed().is_some())
-            && let [Err(why)] =
-                &self.clients.verifier.check(&self.way_in(), vec![event.clone()])[..]
-            && (has_failed || matches!(why, Refused::KeyUnavailable { .. }))
-        {
-            if is_awaited && self.room.report_keyless(id.to_owned(), search).await? && has_failed {
-                let (run, changes) = self.with_keyless_ancestors(&event).await?;
-                if self.attest(changes, Some(event.hash())).await? {
-                    self.room.pass_through(id.to_owned(), run).await?;
-                }
-            } else if has_failed {
-                self.attest(vec![event.claimed().clone()], None).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// For a missing state event whose `pdu` is unproven or unstorable: a witness's better copy. If
-    /// there is none, the events that cite it go on without it.
-    async fn replace_or_do_without(
-        &self,
-        id: &EventId,
-        pdu: &RawValue,
-    ) -> Result<Option<Verified>> {
-        let needed_as = self.room.watch().borrow().missing.get(id).map(|it| it.needed_as);
-        if needed_as.is_some()
-            && let Ok(event) = verify::parse(self.room.version(), self.room.id(), pdu)
-            && let Some(listed) = event.listed().filter(|_| event.id() == id)
-            && let [Err(why)] = &self.clients.verifier.check(&self.way_in(), vec![event])[..]
-            && !matches!(why, Refused::Banned | Refused::WrongRoom)
-        {
-            match self.better_copy(id).await? {
-                Some(copy) => return Ok(Some(*copy)),
-                None if self.clients.keyless_since.is_overdue(listed.hash) => {
-                    self.room.go_on_without(vec![(listed, self.credence(id).await?)]).await?;
-                }
-                None => {}
-            }
-        }
-        Ok(None)
+        events.retain(|event| copies.include(event));
+        Ok(Answer { size, events, silent_signer: None })
     }
 
     async fn ask_for_gap(&self, before: OwnedEventId, limit: usize) -> Result<Vec<Box<RawValue>>> {

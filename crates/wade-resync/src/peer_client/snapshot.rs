@@ -3,7 +3,7 @@
 //! The three overlap. Chunks come as fast as they can and wait in stock, so a dead server's key
 //! holds up only its own chunk, and memory holds only the few that are being checked.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future, stream};
 use ruma::OwnedEventId;
@@ -28,16 +28,16 @@ use crate::failure::{Failure, Result};
 
 /// Each has one batch with the room's writer while its next is checked. Most chunks have few, and
 /// spend longer in waiting for commits than in being checked (journal/what-the-state-costs.md).
-const LOADED_AT_ONCE: usize = 8;
+pub(super) const LOADED_AT_ONCE: usize = 8;
 /// Gathering a chunk's members is little work, but waits for another commit.
 const GATHERED_AT_ONCE: usize = 32;
 /// Each holds the names of its signers, and a state source may list thousands of chunks.
 const AWAITING_KEYS_AT_ONCE: usize = 256;
 
-/// In the first seconds after a join, a large room's servers all come for our key and are brought our first
-/// message, and our user waits for history. So many chunks would take our link and the state source's from that.
+/// So many chunks would take our link and our cores from the servers that come for our key after a join.
 const MANY_CHUNKS: usize = 32;
-const FIRST_MESSAGE: Duration = Duration::from_secs(2);
+/// The first of those are a push and two round trips behind the join.
+const CALLERS_COME_WITHIN: Duration = Duration::from_millis(500);
 
 /// A source must not hold the state back by giving it slowly. After a while it is judged by its
 /// pace, and gives way if all the chunks would take longer than so many of its timeouts, which is
@@ -63,14 +63,15 @@ impl PeerClient {
         tracing::info!(%room, %source, chunks, seeders, "downloading the state");
 
         if chunks >= MANY_CHUNKS {
-            time::sleep_until(asked + FIRST_MESSAGE).await;
+            time::sleep_until(asked + CALLERS_COME_WITHIN).await;
         }
+        self.clients.keys.give_way_to_callers(asked).await;
         let witnesses = Witnesses::of(&self.room).await?;
         let loading = Loading::new(self.way_in(), &manifest.redacted);
         let servers = self.room.status().destinations;
         let bulk_query = self.clients.keys.fetch_bulk_query(servers.servers().cloned(), witnesses);
         let download = Download::new(self, &manifest, timeout).await?;
-        let mut added = self.load_all(&download, wanted, bulk_query, &loading).await?;
+        let mut added = self.load_all(&download, wanted, bulk_query, &loading, asked).await?;
         self.hold(self.clients.verifier.sift(&loading.way, &self.room, manifest.pdus).await?)
             .await?;
         tracing::info!(%room, %source, "stored the state");
@@ -89,9 +90,11 @@ impl PeerClient {
         wanted: Vec<Subtree>,
         bulk_query: BulkQuery,
         loading: &Loading,
+        asked: time::Instant,
     ) -> Result<BTreeSet<EventHash>> {
         let (ready, mut readied) = mpsc::channel(wanted.len().max(1));
         let stages = &Stages::new(&self.clients.reports, self.room.id(), wanted.len());
+        let size = wanted.len();
         let fetching = async move {
             let _expecting = download.chunk_file.expect(wanted.iter().map(|chunk| chunk.digest));
             // A place is taken before the request, which would time out unread while it waited.
@@ -100,6 +103,7 @@ impl PeerClient {
             let window = &(wanted.len() < MANY_CHUNKS).then(Window::new);
             let fetch = |chunk: Subtree| async move {
                 let place = places.clone().acquire_owned().await;
+                self.clients.keys.give_way_to_callers(asked).await;
                 let needs = match window {
                     Some(window) => window.pass(download.fetch(chunk.digest)).await,
                     None => download.fetch(chunk.digest).await,
@@ -134,7 +138,10 @@ impl PeerClient {
             }
         };
         let load = |Subtree { prefix, digest }| {
-            self.load(download.chunk_file.clone(), digest, loading).map_ok(move |it| (prefix, it))
+            let room = self.room.clone();
+            let urgency = move || (room.last_opened(), Reverse(size));
+            let load = self.load(download.chunk_file.clone(), digest, loading);
+            self.clients.loading_order.in_turn(urgency, load).map_ok(move |it| (prefix, it))
         };
         let gather = |(prefix, members)| async move {
             let lacking = self.room.gather(prefix, members).await?;

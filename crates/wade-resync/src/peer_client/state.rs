@@ -1,16 +1,21 @@
 //! Learning the state before an event, and whichever of its events the room lacks.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
-use ruma::{EventId, OwnedEventId, api::federation::event::get_room_state};
+use ruma::{EventId, OwnedEventId, OwnedRoomId, api::federation::event::get_room_state};
 use tokio::time::Instant;
 use wade_graph::{Event, EventHash, EventIndex, FullState, Graph, Trust};
 use wade_keys::{Route, verify::Awaited};
-use wade_rooms::{
-    Arrival, Comparison, Dispute, Error, Lacking, Resync, Room, RoomLocks, StateIds, View,
-};
+use wade_rooms::{Arrival, Comparison, Dispute, Error, Lacking, Resync, Room, StateIds, View};
+use wade_tasks::Turns;
 
 use super::PeerClient;
 use crate::failure::{Failure, Result};
@@ -94,8 +99,22 @@ impl PeerClient {
     ) -> Result<Result<FullState, Lacking>> {
         let (is_at_join, source) = (self.is_at_join(event), self.for_state_before(event).await?);
         let short = precedent.shorten(&self.room, ids.clone()).await?;
-        let mut state =
-            source.supply(event, &ids, timeout, || self.room.assemble(short.clone())).await?;
+        // It has nothing from after our join, and a member whose server stalls must not keep the room partial.
+        let supplier = match self.is_beside_our_join(event).await? {
+            true => source.before_our_join(),
+            false => source.clone(),
+        };
+        let is_downloaded = AtomicBool::new(false);
+        let assemble = || async {
+            let outcome = self.room.assemble(short.clone()).await?;
+            is_downloaded.fetch_or(lacks_much(&outcome, &ids), Relaxed);
+            Ok(outcome)
+        };
+        let mut state = supplier.supply(event, &ids, timeout, assemble).await?;
+        let is_first = precedent.0.lock().is_none();
+        if source.route == Route::StateAtJoin && is_first && !is_downloaded.into_inner() {
+            source.learn_of_redactions_in_absence(event, &ids).await?;
+        }
         if is_at_join && self.by(Route::StateAtJoin).check_unproven_again().await? {
             // Another server may do better. If none does, the next attempt leaves that event out.
             return Err(Failure::bad_answer(
@@ -133,6 +152,16 @@ impl PeerClient {
     async fn for_state_before(&self, event: &EventId) -> Result<Self> {
         let is_on_its_word = self.is_at_join(event) && self.is_witness().await?;
         Ok(self.by(if is_on_its_word { Route::StateAtJoin } else { Route::State }))
+    }
+
+    /// Whether `event` is a boundary event of a resync that is under way.
+    async fn is_beside_our_join(&self, event: &EventId) -> Result<bool> {
+        let (id, status) = (event.to_owned(), self.room.status());
+        if status.resync.is_none() || self.is_at_join(event) {
+            return Ok(false);
+        }
+        let event = self.room.read(move |view| view.find(&id)).await?;
+        Ok(event.is_some_and(|event| status.join_boundary.is_after(&event)))
     }
 
     /// Whether the state before `event` is the one that a resync is after.
@@ -303,25 +332,17 @@ impl PeerClient {
         timeout: Duration,
         attempt: impl Fn() -> F + Sync,
     ) -> Result<Result<T, Lacking>> {
-        let lacks_much = |outcome: &Result<T, Lacking>| match (outcome, &**state) {
-            (Err(Lacking::Many), _) => true,
-            (Err(Lacking::Few(few)), StateIds::Whole(all)) => {
-                few.len() * WORTH_THE_WHOLE >= all.len()
-            }
-            _ => false,
-        };
-
         let attempt = || async {
             self.room.hear_on_levels(state.clone(), self.server.clone()).await?;
             self.weigh_claimed_levels(false).await?;
             attempt().await
         };
         let mut outcome = attempt().await?;
-        if lacks_much(&outcome) {
+        if lacks_much(&outcome, state) {
             let is_second = self.whole_states().is_taken(self.room.id());
-            let turn = self.whole_states().take(self.room.id()).await;
+            let turn = self.whole_states().take(self.room.id().to_owned()).await;
             let asked = Instant::now();
-            if (!is_second || lacks_much(&attempt().await?))
+            if (!is_second || lacks_much(&attempt().await?, state))
                 && let Err(failure) = self.load_state(event, 2 * timeout).await
             {
                 drop(turn);
@@ -342,12 +363,13 @@ impl PeerClient {
         Ok(outcome)
     }
 
-    pub(super) fn whole_states(&self) -> &RoomLocks {
+    pub(super) fn whole_states(&self) -> &Turns<OwnedRoomId> {
         &self.clients.whole_states[usize::from(self.has_digests())]
     }
 
     pub(super) async fn load_state(&self, event: &EventId, timeout: Duration) -> Result<()> {
         let (room, source, bulk) = (self.room.id(), &self.server, &self.clients.bulk);
+        self.clients.keys.give_way_to_callers(Instant::now()).await;
         tracing::info!(%room, %source, "downloading the state");
         let request = get_room_state::v1::Request::new(event.to_owned(), room.to_owned());
         let mut answer =
@@ -366,6 +388,15 @@ impl PeerClient {
 /// The events whose states give the one at our join: its parents, and the join itself.
 pub(crate) fn events_at_join(resync: &Resync) -> impl Iterator<Item = &OwnedEventId> {
     resync.join_parents.iter().chain([&resync.join])
+}
+
+/// Whether an attempt to use `state` calls for downloading all of it.
+fn lacks_much<T>(outcome: &Result<T, Lacking>, state: &StateIds) -> bool {
+    match (outcome, state) {
+        (Err(Lacking::Many), _) => true,
+        (Err(Lacking::Few(few)), StateIds::Whole(all)) => few.len() * WORTH_THE_WHOLE >= all.len(),
+        _ => false,
+    }
 }
 
 /// Whether a server, or its proxy, has given up on a whole state. It may still serve each event.

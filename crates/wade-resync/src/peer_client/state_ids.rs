@@ -127,7 +127,7 @@ impl PeerClient {
 
     /// Fetches a large room's members too, since their IDs alone would cost a third as much.
     async fn first_state_ids(&self, event: &EventId, timeout: Duration) -> Result<StateIds> {
-        let _turn = self.whole_states().take(self.room.id()).await;
+        let _turn = self.whole_states().take(self.room.id().to_owned()).await;
         let asked = Instant::now();
         let mut answer = self.ask_for_ids(event, Some(manifest::PARAMETER.into()), timeout).await?;
         let snapshot_route =

@@ -13,6 +13,7 @@ use std::{
     time::Duration,
 };
 
+use rand::seq::IteratorRandom;
 use ruma::{OwnedEventId, OwnedServerName, api::federation::event::get_event};
 use tokio::time::{self, Instant};
 use wade_graph::{Body, Event, EventIndex, Graph, Prefix, Unverified, Verified};
@@ -29,14 +30,17 @@ const ROUNDS: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_hour
 const REST: u32 = 4;
 const STATE_TIMEOUT: Duration = Duration::from_mins(2);
 /// A state with more entries is downloaded from one witness only.
-const LARGE_STATE: u32 = 10_000;
+pub(super) const LARGE_STATE: u32 = 10_000;
 /// With fewer witnesses than this, other members are asked too.
 const FEWEST_ASKED: usize = 3;
+/// In each round, until all have been heard.
 const ASKED_FOR_AN_ACL: usize = 32;
 
 struct Sought {
     event: Arc<Event>,
     holders: BTreeSet<OwnedServerName>,
+    /// Whether some are left for later rounds.
+    has_further_holders: bool,
     proof: Proof,
     /// Its own server, if [that one's word settles it](is_settled_by_its_author).
     decider: Option<OwnedServerName>,
@@ -109,7 +113,10 @@ impl PeerClients {
         for acl in sought.iter_mut().filter(|it| it.event.is_server_acl()) {
             let members = room.status().destinations;
             let wade = members.servers().filter(|it| self.keys.shares(it, Extension::Heads));
-            acl.holders.extend(wade.take(ASKED_FOR_AN_ACL).cloned());
+            let mut unheard = Vec::from_iter(wade.cloned());
+            unheard.retain(|it| !heard.contains(&(acl.event.index, it.clone())));
+            acl.has_further_holders = unheard.len() > ASKED_FOR_AN_ACL;
+            acl.holders.extend(unheard.into_iter().sample(&mut rand::rng(), ASKED_FOR_AN_ACL));
         }
         let mut searches =
             BTreeMap::from_iter(listed.into_iter().map(|it| (it, ContentSearch::Over)));
@@ -151,7 +158,7 @@ impl PeerClients {
                 }
             }
         }
-        for Sought { event, holders, history, witnesses, .. } in &sought {
+        for Sought { event, holders, has_further_holders, history, witnesses, .. } in &sought {
             let is_heard = |it: &OwnedServerName| heard.contains(&(event.index, it.clone()));
             let search = match whole.remove(&event.index) {
                 Some(Whole::Given(copy)) if !witnesses.iter().any(is_heard) => {
@@ -159,6 +166,7 @@ impl PeerClients {
                     ContentSearch::Unfinished
                 }
                 Some(_) if *history == HistorySince::Awaited => ContentSearch::Disputed,
+                None if *has_further_holders => ContentSearch::Unfinished,
                 None if !holders.is_empty() && holders.iter().all(is_heard) => ContentSearch::Over,
                 _ => ContentSearch::Unfinished,
             };
@@ -198,7 +206,8 @@ impl PeerClient {
         if let Proof::StateBefore(at) = proof
             && !(whole.is_some() || is_loaded || is_held)
         {
-            let (_turn, began) = (self.whole_states().take(self.room.id()).await, Instant::now());
+            let (_turn, began) =
+                (self.whole_states().take(self.room.id().to_owned()).await, Instant::now());
             self.by(Route::State).load_state(at, STATE_TIMEOUT).await?;
             *downloading += began.elapsed();
             loaded.insert(at.clone());
@@ -218,14 +227,17 @@ impl PeerClient {
     /// `None` if the server has `event` stripped. No copy is needed of one that `is_held` whole.
     async fn ask_for_whole(&self, event: &Event, is_held: bool) -> Result<Option<Vec<Verified>>> {
         if is_held {
-            let pdu = self.send(get_event::v1::Request::new(event.id().into())).await?.pdu;
-            let theirs = Unverified::parse(self.room.version(), &pdu);
-            return Ok(theirs
-                .is_ok_and(|it| it.id() == event.id() && it.body() == Body::Intact)
-                .then(Vec::new));
+            return Ok((self.body_of(event).await? == Some(Body::Intact)).then(Vec::new));
         }
         let answer = self.ask_only(Question::Event(event.id().into(), Copies::Intact)).await?;
         Ok(Some(answer.events).filter(|copies| !copies.is_empty()))
+    }
+
+    /// How the server gives an `event` that we hold. `None` if it gives something else.
+    pub(super) async fn body_of(&self, event: &Event) -> Result<Option<Body>> {
+        let pdu = self.send(get_event::v1::Request::new(event.id().into())).await?.pdu;
+        let theirs = Unverified::parse(self.room.version(), &pdu).ok();
+        Ok(theirs.filter(|it| it.id() == event.id()).map(|it| it.body()))
     }
 }
 
@@ -289,7 +301,15 @@ fn plan(view: &View) -> Result<(Vec<EventIndex>, Vec<Sought>, bool)> {
             true => (author, view.history_since(index)?),
             false => (None, HistorySince::Fetched),
         };
-        sought.push(Sought { event, holders, proof, decider, history, witnesses: named.clone() });
+        sought.push(Sought {
+            event,
+            holders,
+            has_further_holders: false,
+            proof,
+            decider,
+            history,
+            witnesses: named.clone(),
+        });
     }
     let is_large = state.known().tally(view, Prefix::ALL)?.entries > LARGE_STATE;
     Ok((stripped.keys().copied().collect(), sought, is_large))

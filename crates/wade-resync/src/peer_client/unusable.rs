@@ -41,7 +41,7 @@ const REQUESTS_AT_ONCE: usize = 8;
 pub(super) const WITNESSES_ASKED: usize = 3;
 
 /// For this long an event's server may just be restarting. Messages are shown meanwhile.
-const PATIENCE: Duration = Duration::from_secs(20);
+pub(super) const PATIENCE: Duration = Duration::from_secs(20);
 const MAX_REMEMBERED: usize = 4 * MAX_LOOKED_AT;
 
 /// When each event was first found to have no key that verifies it, or no copy. Clones share it.

@@ -28,6 +28,11 @@ pub(crate) trait StoredEvents {
     fn index_of(&mut self, hash: EventHash) -> Result<Option<EventIndex>>;
 
     fn read(&mut self, index: EventIndex) -> Result<(Arc<Event>, EventMeta)>;
+
+    /// [`Self::read`] without the event itself.
+    fn meta_of(&mut self, index: EventIndex) -> Result<EventMeta>;
+
+    fn event_in(&mut self, row: LogIndex) -> Result<Option<EventIndex>>;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,7 +78,21 @@ fn descends_within(
     }
     let mut later = Side::default();
     later.reach_parents(&mut events, event)?;
-    search(most_read, events, later, ancestor, |_, _| true)
+    search(most_read, events, later, ancestor, |_, _| true, |_, _, _| Ok(false))
+}
+
+/// [`descends`], where the bound leaves out what `is_exempt`. That is asked of the ancestors of `event`, the latest
+/// row first, and is given all that have been reached.
+pub(crate) fn descends_far<E: StoredEvents>(
+    mut events: E,
+    event: &Pdu,
+    ancestor: &Pdu,
+    is_exempt: impl FnMut(&mut E, &EventMeta, &HashSet<EventHash>) -> Result<bool>,
+) -> Result<Descent> {
+    let mut later = Side::default();
+    later.reached.insert(event.hash());
+    later.reach_parents(&mut events, event)?;
+    search(E::MOST_READ, events, later, ancestor, |_, _| true, is_exempt)
 }
 
 /// Whether any of `heads` is `ancestor` or descends from it.
@@ -94,17 +113,18 @@ pub(crate) fn any_descends_through<E: StoredEvents>(
 ) -> Result<Descent> {
     let mut later = Side::default();
     heads.into_iter().try_for_each(|head| later.reach(&mut events, head))?;
-    search(E::MOST_READ, events, later, ancestor, may_be_passed)
+    search(E::MOST_READ, events, later, ancestor, may_be_passed, |_, _, _| Ok(false))
 }
 
 /// Goes back from both ends together, the newest event first. The graph has no cycle, so nothing
 /// that is found behind `ancestor` can lead to it.
-fn search(
+fn search<E: StoredEvents>(
     most_read: usize,
-    mut events: impl StoredEvents,
+    mut events: E,
     mut later: Side,
     ancestor: &Pdu,
     mut may_be_passed: impl FnMut(&Event, &EventMeta) -> bool,
+    mut is_exempt: impl FnMut(&mut E, &EventMeta, &HashSet<EventHash>) -> Result<bool>,
 ) -> Result<Descent> {
     let (mut behind, mut reads) = (Side::default(), 0..most_read);
     behind.reach_parents(&mut events, ancestor)?;
@@ -115,7 +135,7 @@ fn search(
         };
         behind.go_back_to(&mut events, rank, most_read)?;
         if !behind.reached.contains(&event.hash()) && may_be_passed(&event, &meta) {
-            if reads.next().is_none() {
+            if !is_exempt(&mut events, &meta, &later.reached)? && reads.next().is_none() {
                 return Ok(Descent::TooLong);
             }
             later.reach_parents(&mut events, &event)?;

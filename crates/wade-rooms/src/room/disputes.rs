@@ -29,12 +29,15 @@ impl Room {
             restrictions.into_iter().map(|it| Ok(view.event(it)?.pdu.clone())).collect()
         };
         let restrictions = self.read(read).await?;
-        self.update(move |engine| engine.note_dispute(event, &witness, dispute, restrictions)).await
+        self.update(move |engine| {
+            engine.told().note_dispute(event, &witness, dispute, restrictions)
+        })
+        .await
     }
 
     /// Ends the disputes of a `witness` that has fallen silent. Those states are cross-checked again, in case it returns.
     pub async fn let_disputes_lapse(&self, witness: OwnedServerName) -> Result<()> {
-        self.update(move |engine| engine.let_disputes_lapse(&witness)).await
+        self.update(move |engine| engine.told().let_disputes_lapse(&witness)).await
     }
 
     /// Plays `replay` to its end, between live events. `parties` have told the states that it begins with.
@@ -46,8 +49,9 @@ impl Room {
         let parties = Arc::new(parties);
         loop {
             let parties = parties.clone();
-            let play =
-                move |engine: &mut Engine| Ok((engine.replay(&mut replay, &parties)?, replay));
+            let play = move |engine: &mut Engine| {
+                Ok((engine.told().replay(&mut replay, &parties)?, replay))
+            };
             let turn;
             (turn, replay) = self.writer.call(play).await?;
             match turn {

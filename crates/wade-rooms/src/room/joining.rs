@@ -32,13 +32,15 @@ impl Room {
         user: OwnedUserId,
         template: JoinTemplate,
     ) -> Result<Vec<EventIndex>> {
-        self.writer.call(move |engine| engine.missing_from_template(&user, &template)).await
+        self.writer
+            .call(move |engine| engine.outbox().missing_from_template(&user, &template))
+            .await
     }
 
     /// Whether the next event of `user` would leave out their last from an earlier participation, only
     /// because the history of our absence is missing. That would show whether it is safe to cite.
     pub async fn lacks_way_to_last_event(&self, user: OwnedUserId) -> Result<bool> {
-        self.writer.call(move |engine| engine.lacks_way_to_last_event(&user)).await
+        self.writer.call(move |engine| engine.outbox().lacks_way_to_last_event(&user)).await
     }
 
     /// Begins a participation in the room. If one of our users is in it already, the join is instead
@@ -48,7 +50,7 @@ impl Room {
         let JoinAnswer { join, resident, via, state, members, history_end, asked } = answer;
         if self.status().has_doubtful_levels {
             let join = join.clone();
-            self.writer.call(move |engine| engine.vouch_for_auth_events_of(&join)).await?;
+            self.writer.call(move |engine| engine.judge().vouch_for_auth_events_of(&join)).await?;
         }
         let state = StateIds::Whole(state.into_iter().collect()).into();
         let state = match self.make_state(State::EMPTY, state).await? {
@@ -56,17 +58,19 @@ impl Room {
             Err(_) => return Err(Error::invalid("the state at the join has unusable events")),
         };
         let join = move |engine: &mut Engine| {
-            engine.hurry_first_messages(asked);
-            let is_first = engine.mark().log_end.participation() == 0;
+            engine.timeline().hurry_first_messages(asked);
+            let is_first = engine.base.log.participation() == 0;
             engine.join(join, resident, via, state, members)?;
-            history_end.filter(|_| is_first).map_or(Ok(()), |end| engine.end_history_at(end))
+            history_end
+                .filter(|_| is_first)
+                .map_or(Ok(()), |end| engine.history().end_history_at(end))
         };
         self.writer.call(join).await
     }
 
     /// These events reached the resident after its offer. So they are news, whatever their depths and dates.
     pub async fn note_news(&self, ids: Vec<OwnedEventId>) -> Result<()> {
-        self.writer.call(move |engine| engine.note_news(&ids)).await
+        self.writer.call(move |engine| engine.history().note_news(&ids)).await
     }
 
     /// Has a further user's `join`, which [`Self::join`] was given, count without waiting for its
@@ -83,18 +87,18 @@ impl Room {
 
     /// Records that `server` has the same state as we have before our `join`.
     pub async fn lift_seals_of(&self, server: OwnedServerName, join: EventIndex) -> Result<()> {
-        let lift = move |engine: &mut Engine| engine.lift_seals_if_latest(&server, join);
+        let lift = move |engine: &mut Engine| engine.base.lift_seals_if_latest(&server, join);
         self.writer.call(lift).await
     }
 
-    /// Rejects `events`, which [`View::contradicted_by`] gave, and has the next [join](Self::join)
+    /// Rejects `events`, which [`crate::View::contradicted_by`] gave, and has the next [join](Self::join)
     /// begin a new participation.
     pub async fn overturn_join(
         &self,
         events: Vec<EventIndex>,
         proven_create: Option<EventIndex>,
     ) -> Result<()> {
-        self.writer.call(move |engine| engine.overturn_join(&events, proven_create)).await
+        self.writer.call(move |engine| engine.judge().overturn_join(&events, proven_create)).await
     }
 
     /// Takes the `version` in which the room's creator knows it, in place of an unproven create event's.
@@ -105,7 +109,7 @@ impl Room {
         self.cache.store.commit(batch).await?;
         // First, so that an engine which is loaded again after a failure has it too.
         self.cache.version.set(version);
-        self.writer.call(Engine::follow_version).await
+        self.writer.call(|engine| engine.judge().follow_version()).await
     }
 
     /// Takes a witness's word that `servers` are in the room too, if the witness is listed itself
@@ -115,17 +119,19 @@ impl Room {
         witness: OwnedServerName,
         servers: Vec<OwnedServerName>,
     ) -> Result<()> {
-        self.writer.call(move |engine| engine.add_listed_servers(&witness, &servers)).await
+        self.writer.call(move |engine| engine.outbox().add_listed_servers(&witness, &servers)).await
     }
 
     /// Takes the word of such a witness that the listed `servers` are not in the room. It may be behind or
-    /// lying, so they are only kept waiting for full state.
+    /// lying, so they are only kept waiting until the witnesses have been heard on a full state.
     pub async fn doubt_listed_servers(
         &self,
         witness: OwnedServerName,
         servers: Vec<OwnedServerName>,
     ) -> Result<()> {
-        self.writer.call(move |engine| engine.doubt_listed_servers(&witness, &servers)).await
+        self.writer
+            .call(move |engine| engine.outbox().doubt_listed_servers(&witness, &servers))
+            .await
     }
 
     /// Takes the resident's word that the stored `event` is the membership of `user`, or that they have none, so that our
@@ -146,32 +152,32 @@ impl Room {
 
     /// Records that peers count the [unconfirmed](Status::unconfirmed) `event`.
     pub async fn confirm_join(&self, event: EventIndex) -> Result<()> {
-        self.update(move |engine| engine.confirm_join(event)).await
+        self.update(move |engine| engine.base.confirm_join(event)).await
     }
 
     /// Likewise, but it stays [in doubt](Self::doubt_join).
     pub async fn confirm_doubted_join(&self, event: EventIndex) -> Result<()> {
         self.update(move |engine| {
-            engine.confirm_join(event);
-            engine.doubt_join(event);
+            engine.base.confirm_join(event);
+            engine.base.doubt_join(event);
         })
         .await
     }
 
     /// Records that peers cannot count it. The next [join](Self::join) then begins a new participation.
     pub async fn refute_join(&self, event: EventIndex) -> Result<()> {
-        self.update(move |engine| engine.refute_join(event)).await
+        self.update(move |engine| engine.base.refute_join(event)).await
     }
 
     /// Has the next [join](Self::join) begin a new participation, since the room has built on a gap that nobody serves.
     pub async fn give_up_participation(&self) -> Result<()> {
-        self.update(Engine::give_up_participation).await
+        self.update(|engine| engine.base.give_up_participation()).await
     }
 
     /// Makes `event`, a join of one of our users, [unconfirmed](Status::unconfirmed) again, unless
     /// another is.
     pub async fn doubt_join(&self, event: EventIndex) -> Result<()> {
-        self.update(move |engine| engine.doubt_join(event)).await
+        self.update(move |engine| engine.base.doubt_join(event)).await
     }
 
     /// `server` has asked about the room. If it is out, it is shown why once more.
@@ -183,7 +189,7 @@ impl Room {
         }
         let (asker, server) = (server.to_owned(), server.to_owned());
         if self.read(move |view| view.removal(&asker)).await?.is_some() {
-            self.update(move |engine| engine.record_contact_from(&server)).await?;
+            self.update(move |engine| engine.outbox().record_contact_from(&server)).await?;
         }
         Ok(())
     }
@@ -191,11 +197,11 @@ impl Room {
     /// For when no member answers. Shows our heads to the servers that went shortly before our join,
     /// which may not know that they are out, and may know members that we do not.
     pub async fn turn_to_former_members(&self) -> Result<()> {
-        self.writer.call(Engine::turn_to_former_members).await
+        self.writer.call(|engine| engine.outbox().turn_to_former_members()).await
     }
 
     /// Takes `server` off [`Status::removed`].
     pub async fn mark_removal_shown(&self, server: OwnedServerName) -> Result<()> {
-        self.update(move |engine| engine.mark_removal_shown(&server)).await
+        self.update(move |engine| engine.outbox().mark_removal_shown(&server)).await
     }
 }

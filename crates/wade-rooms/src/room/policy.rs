@@ -4,22 +4,18 @@
 //! lack its signature.
 
 use std::{
-    collections::HashMap,
-    sync::{Arc, OnceLock, Weak},
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use futures_util::{StreamExt, future::BoxFuture, stream};
-use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedUserId, ServerName, UserId};
-use tokio::{
-    sync::{Mutex, OwnedMutexGuard},
-    time::{Instant, timeout_at},
-};
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, ServerName};
+use tokio::time::{Instant, timeout_at};
 use wade_graph::{Draft, EventIndex, Membership, Pdu, PolicyServer, Verified};
 use wade_store::rooms::ClientTransaction;
 
 use super::Room;
-use crate::{Error, PolicyRefusal, Result, View, engine::is_dummy};
+use crate::{Error, PolicyRefusal, Result, View, is_dummy};
 
 /// As in Synapse. Some policy servers fetch and examine an event's files before they answer.
 const SENDING_TIMEOUT: Duration = Duration::from_secs(30);
@@ -40,24 +36,6 @@ pub trait PolicyClient: Send + Sync {
 /// Shared by all rooms. It is empty until the server federates.
 pub(crate) type SharedPolicyClient = Arc<OnceLock<Box<dyn PolicyClient>>>;
 
-/// Keeps a user from building an event while their last one waits for its signature. Otherwise the
-/// second would not descend from the first.
-#[derive(Clone, Default)]
-pub(super) struct SendersTurns(Arc<parking_lot::Mutex<HashMap<OwnedUserId, Weak<Mutex<()>>>>>);
-
-impl SendersTurns {
-    async fn take(&self, user: &UserId) -> OwnedMutexGuard<()> {
-        let turn = {
-            let mut turns = self.0.lock();
-            turns.retain(|_, turn| turn.strong_count() > 0);
-            let turn = turns.get(user).and_then(Weak::upgrade).unwrap_or_default();
-            turns.insert(user.to_owned(), Arc::downgrade(&turn));
-            turn
-        };
-        turn.lock_owned().await
-    }
-}
-
 impl Room {
     pub(super) fn has_policy(&self) -> bool {
         self.status.borrow().has_policy
@@ -69,7 +47,7 @@ impl Room {
         draft: Draft,
         transaction: Option<ClientTransaction>,
     ) -> Result<OwnedEventId> {
-        let (_turn, copy) = (self.senders.take(&draft.sender).await, transaction.clone());
+        let (_turn, copy) = (self.senders.take(draft.sender.clone()).await, transaction.clone());
         if let Some(made) = self.writer.call(move |engine| engine.made_by(copy.as_ref())).await? {
             return Ok(made);
         }
@@ -89,7 +67,7 @@ impl Room {
         old: EventIndex,
         draft: Draft,
     ) -> Result<Option<OwnedEventId>> {
-        let (_turn, copy) = (self.senders.take(&draft.sender).await, draft.clone());
+        let (_turn, copy) = (self.senders.take(draft.sender.clone()).await, draft.clone());
         let build = self.writer.call(move |engine| {
             let now = MilliSecondsSinceUnixEpoch::now();
             engine
@@ -160,7 +138,8 @@ impl Room {
         if !self.has_policy() {
             return Ok(());
         }
-        let events = self.writer.call(move |engine| engine.history_to_screen(&events)).await?;
+        let events =
+            self.writer.call(move |engine| engine.timeline().history_to_screen(&events)).await?;
         let (_, refused) = self.screen(events).await?;
         self.writer.call(|engine| engine.receive_screened(refused, |_| Ok(()))).await
     }

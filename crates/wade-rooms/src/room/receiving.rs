@@ -42,7 +42,7 @@ impl Room {
         let show = move |engine: &mut Engine| {
             let mut shown = 0;
             engine.receive_screened(refused, |engine| {
-                shown = engine.show_ahead(glimpse, MilliSecondsSinceUnixEpoch::now())?;
+                shown = engine.timeline().show_ahead(glimpse, MilliSecondsSinceUnixEpoch::now())?;
                 Ok(())
             })?;
             Ok(shown)
@@ -52,7 +52,7 @@ impl Room {
 
     /// Says that no more will be [shown ahead](Self::show_ahead) for now.
     pub async fn end_reading(&self) -> Result<()> {
-        self.update(Engine::end_reading).await
+        self.update(|engine| engine.timeline().end_reading()).await
     }
 
     /// Waits until the writer has looked at nearly all that it was given. It puts that off for our own
@@ -73,7 +73,7 @@ impl Room {
     /// Has the state before a stored `event` worked out, since a peer lacks it and [cannot be given it
     /// without](crate::View::lacks_state_for).
     pub async fn seek_state_before(&self, event: EventIndex) -> Result<()> {
-        self.writer.call(move |engine| engine.seek_state_before(event)).await
+        self.writer.call(move |engine| engine.history().seek_state_before(event)).await
     }
 
     /// Takes those of the events `ids` that are stored, but not in the graph, as if `origin` had pushed them.
@@ -113,19 +113,28 @@ impl Room {
     /// Stores events as outliers, in any order, and gives back those whose auth events are neither
     /// stored nor among them. Live events wait meanwhile, so give about a thousand at most.
     pub async fn store_outliers(&self, events: Vec<Verified>) -> Result<Vec<Verified>> {
-        self.writer.call_favoured(move |engine| engine.store_outliers(events, Demand::Soon)).await
+        self.writer
+            .call_favoured(move |engine| engine.judge().store_outliers(events, Demand::Soon))
+            .await
     }
 
     /// A witness's state, or its auth chain, has these stored `events` without their content.
     pub async fn hear_of_stripped_state(&self, events: Vec<EventHash>) -> Result<()> {
-        self.writer.call_favoured(move |engine| engine.hear_of_stripped_state(&events)).await
+        self.writer
+            .call_favoured(move |engine| engine.judge().hear_of_stripped_state(&events))
+            .await
+    }
+
+    /// Shows a state `event` stripped, as a witness has it, until the search for its content says otherwise.
+    pub async fn withhold(&self, event: EventIndex) -> Result<()> {
+        self.writer.call_favoured(move |engine| engine.judge().withhold(event)).await
     }
 
     /// Ends the search for a stripped `event`, which was not redacted. We have it whole, or it is among `copies`.
     pub async fn take_content(&self, event: EventIndex, copies: Vec<Verified>) -> Result<()> {
         let take = move |engine: &mut Engine| {
-            engine.store_outliers(copies, Demand::Soon)?;
-            engine.release(event)
+            engine.judge().store_outliers(copies, Demand::Soon)?;
+            engine.judge().release(event)
         };
         self.writer.call_favoured(take).await
     }
@@ -143,12 +152,12 @@ impl Room {
         &self,
         searches: Vec<(EventIndex, ContentSearch)>,
     ) -> Result<()> {
-        self.update(move |engine| engine.record_content_searches(searches)).await
+        self.update(move |engine| engine.judge().record_content_searches(searches)).await
     }
 
     /// Takes a finding on a stored event whose key was contradicted. A later one may overturn it.
     pub async fn authenticate(&self, event: EventIndex, finding: Authenticity) -> Result<()> {
-        self.writer.call(move |engine| engine.authenticate(event, finding)).await
+        self.writer.call(move |engine| engine.judge().authenticate(event, finding)).await
     }
 
     /// Lets the room turn full without a boundary event whose state nobody will supply. It and its
@@ -160,12 +169,12 @@ impl Room {
     /// Says that the peers deny the state before `event`. If the verdict on an unconfirmed auth event depends
     /// on that, its parents are followed while they go on being asked.
     pub async fn look_behind(&self, event: OwnedEventId) -> Result<()> {
-        self.writer.call(move |engine| engine.look_behind_denied(&event)).await
+        self.writer.call(move |engine| engine.judge().look_behind_denied(&event)).await
     }
 
     /// The stored events that wait for those of the `missing` ones which are yet to be reported lost.
     pub async fn waiting_for(&self, missing: Vec<OwnedEventId>) -> Result<Vec<OwnedEventId>> {
-        self.writer.call(move |engine| engine.waiting_for(&missing)).await
+        self.writer.call(move |engine| engine.told().waiting_for(&missing)).await
     }
 
     /// Says that nobody serves these missing events. They are still sought, and have no say in any state until they come.
@@ -185,19 +194,25 @@ impl Room {
 
     /// Records that a peer does not know the state before `event`, so that messages do not wait for it.
     pub async fn report_denied(&self, event: OwnedEventId) -> Result<()> {
-        self.writer.call(move |engine| engine.report_denied(&event)).await
+        self.writer.call(move |engine| engine.told().report_denied(&event)).await
     }
 
     /// Has some pushed events that have waited for too long go ahead, or asked about. Call it about once
     /// a minute, while peers answer and events are still missing.
     pub async fn review_waiting(&self) -> Result<()> {
-        self.writer.call(|engine| engine.review_waiting()).await
+        self.writer.call(|engine| engine.told().review_waiting()).await
     }
 
     /// Says that a peer has served a missing event whose key we do not have. Later messages are shown
     /// meanwhile. Gives whether the room has yet to be told the [way past it](Self::pass_through).
     pub async fn report_keyless(&self, id: OwnedEventId, search: KeySearch) -> Result<bool> {
         self.writer.call(move |engine| Ok(engine.report_keyless(&id, search))).await
+    }
+
+    /// The greatest depth among some `events` that the room has gone on without, as their parents give it. `None`
+    /// unless it has [passed through](Self::pass_through) them all.
+    pub async fn greatest_depth_of_passed(&self, events: Vec<OwnedEventId>) -> Result<Option<u64>> {
+        self.writer.call(move |engine| engine.base.greatest_depth_of_passed(&events)).await
     }
 
     /// Has the children of the keyless event `id` go on from its parents, once the search for the key has failed.
@@ -213,7 +228,7 @@ impl Room {
         awaited: EventHash,
         witness: OwnedServerName,
     ) -> Result<()> {
-        self.update(move |engine| engine.attest_keyless(event, awaited, &witness)).await
+        self.update(move |engine| engine.told().attest_keyless(event, awaited, &witness)).await
     }
 
     /// Of the attested changes that have no key, forgets the `unfounded`, and no longer flags the state for the
@@ -223,26 +238,28 @@ impl Room {
         unfounded: Vec<wade_graph::Pdu>,
         replaced: Vec<wade_graph::Pdu>,
     ) -> Result<()> {
-        self.update(move |engine| engine.review_keyless(&unfounded, &replaced)).await
+        self.update(move |engine| engine.told().review_keyless(&unfounded, &replaced)).await
     }
 
     /// Says that no peer has a copy of these state events that a key verifies. Under full state, our
     /// own entries then stand in for them where they are cited as auth events, as far as their credence allows.
     pub async fn go_on_without(&self, events: Vec<(Listed, crate::Credence)>) -> Result<()> {
-        self.update(move |engine| engine.go_on_without(events)).await
+        self.update(move |engine| engine.judge().go_on_without(events)).await
     }
 
     /// Extends a participation's history with those events of `history` that continue it.
     pub async fn backfill(&self, participation: u32, history: History) -> Result<Backfilled> {
         self.screen_history(history.events.clone()).await?;
-        self.writer.call_favoured(move |engine| engine.backfill(participation, &history)).await
+        self.writer
+            .call_favoured(move |engine| engine.history().backfill(participation, &history))
+            .await
     }
 
     /// Judges the events of `history`, which need not continue any that we have, so that they can be read
     /// [by their IDs](crate::View::entry_of).
     pub async fn add_excerpt(&self, history: History) -> Result<Backfilled> {
         self.screen_history(history.events.clone()).await?;
-        self.writer.call(move |engine| engine.add_excerpt(&history)).await
+        self.writer.call(move |engine| engine.history().add_excerpt(&history)).await
     }
 
     /// Extends a participation's history with events that are held already. Gives those, if it has grown.
@@ -253,7 +270,7 @@ impl Room {
         awaits_peers: bool,
     ) -> Result<Option<Vec<OwnedEventId>>> {
         let mut history =
-            self.writer.call(move |engine| engine.stored_history(participation)).await?;
+            self.writer.call(move |engine| engine.history().stored_history(participation)).await?;
         let page = history.events.clone();
         let was_attended = self.read(move |view| view.was_attended(participation, &page)).await?;
         (history.giver, history.awaits_peers) = (Giver::Store { was_attended }, awaits_peers);
@@ -264,7 +281,7 @@ impl Room {
     /// Lets a scroll that has asked once have all the rows before `participation`, since no server gives what may belong among them.
     pub async fn pass_unsettled_history(&self, participation: u32) -> Result<()> {
         self.order_cut_off_history(participation).await?;
-        self.writer.call(move |engine| engine.pass_unsettled(participation)).await
+        self.writer.call(move |engine| engine.history().pass_unsettled(participation)).await
     }
 
     /// History before `participation` goes on without some of its frontier. Moves before each child of
@@ -274,7 +291,7 @@ impl Room {
         loop {
             rest = self
                 .writer
-                .call(move |engine| engine.order_cut_off_rows(participation, rest))
+                .call(move |engine| engine.history().order_cut_off_rows(participation, rest))
                 .await?;
             if rest.is_none() {
                 return Ok(());
@@ -284,11 +301,11 @@ impl Room {
 
     /// Has backfill show those of a witness's `heads` that are stored, and are from before our join.
     pub async fn add_old_heads(&self, heads: Vec<OwnedEventId>) -> Result<()> {
-        self.writer.call(move |engine| engine.add_old_heads(&heads)).await
+        self.writer.call(move |engine| engine.history().add_old_heads(&heads)).await
     }
 
     /// For a frontier that no server knows. Adds older state events to it, and says whether there were any.
     pub async fn pass_lost_history(&self, participation: u32) -> Result<bool> {
-        self.writer.call(move |engine| engine.pass_lost_history(participation)).await
+        self.writer.call(move |engine| engine.history().pass_lost_history(participation)).await
     }
 }

@@ -57,6 +57,7 @@ impl Room {
         transaction: Option<ClientTransaction>,
     ) -> Result<OwnedEventId> {
         blocking::check(&self.cache.store, self.id(), draft.stated_membership()).await?;
+        self.check_bans(&draft.sender, draft.stated_membership()).await?;
         self.caught_up().await;
         self.check_clock(&draft).await?;
         self.cache.caches.charge_disk_for(&draft);
@@ -119,6 +120,7 @@ impl Room {
     /// the invited server must sign first. It carries our signature, whoever the sender is.
     pub async fn build(&self, draft: Draft) -> Result<Verified> {
         blocking::check(&self.cache.store, self.id(), draft.stated_membership()).await?;
+        self.check_bans(&draft.sender, draft.stated_membership()).await?;
         if !self.is_question_for_heads(&draft) {
             self.caught_up().await;
         }
@@ -153,13 +155,13 @@ impl Room {
     /// If the room then turns out to count them in, they leave it.
     pub async fn record_departure(&self, user: OwnedUserId) -> Result<()> {
         let date = self.date_of_departure(user.clone()).await?;
-        self.update(move |engine| engine.record_departure(&user, date)).await
+        self.update(move |engine| engine.outbox().record_departure(&user, date)).await
     }
 
     /// The same for a user who forgets the room. Says false, and does nothing, if they are in it.
     pub async fn record_forgetting(&self, user: OwnedUserId) -> Result<bool> {
         let date = self.date_of_departure(user.clone()).await?;
-        self.writer.call(move |engine| engine.record_forgetting(&user, date)).await
+        self.writer.call(move |engine| engine.outbox().record_forgetting(&user, date)).await
     }
 
     /// No join that we have signed is dated later.
@@ -200,12 +202,12 @@ impl Room {
         server: OwnedServerName,
         end: LogIndex,
     ) -> Result<()> {
-        self.update(move |engine| engine.record_search_for_holes(&server, end)).await
+        self.update(move |engine| engine.outbox().record_search_for_holes(&server, end)).await
     }
 
     /// Has a room that may be shared sign nothing until it has caught up, since its disk is known to be old.
     pub async fn begin_catching_up(&self) -> Result<()> {
-        self.writer.call(Engine::begin_catching_up).await
+        self.writer.call(|engine| engine.outbox().begin_catching_up()).await
     }
 
     /// Shows these users as having left, if they are all our members. A plain peer tells nothing to a
@@ -213,7 +215,7 @@ impl Room {
     pub async fn record_lost_exits(&self, exits: Vec<wade_store::LostExit>) -> Result<()> {
         self.writer
             .call(move |engine| {
-                engine.record_lost_exits(&exits);
+                engine.outbox().record_lost_exits(&exits);
                 Ok(())
             })
             .await
@@ -222,11 +224,11 @@ impl Room {
     /// While the room is catching up, has our next events follow `event`, which is ours and lies on a
     /// branch from before our join.
     pub async fn recover_own_event(&self, event: Verified, origin: OwnedServerName) -> Result<()> {
-        self.writer.call(move |engine| engine.recover_own_event(event, &origin)).await
+        self.writer.call(move |engine| engine.outbox().recover_own_event(event, &origin)).await
     }
 
     /// Lets the room sign again, unless more of our lost events have come back since `as_of`.
     pub async fn end_catching_up(&self, as_of: CatchingUp) -> Result<()> {
-        self.writer.call(move |engine| engine.end_catching_up(as_of)).await
+        self.writer.call(move |engine| engine.outbox().end_catching_up(as_of)).await
     }
 }

@@ -40,7 +40,7 @@ fn has(server: &Server, model: &Model, id: &OwnedEventId) -> bool {
 }
 
 fn reauthorize_and_restart(server: &mut Server) {
-    server.engine.reauthorize_from(LogIndex::start_of(1));
+    server.engine.base.reauthorize_from(LogIndex::start_of(1));
     server.run();
     server.restart();
 }
@@ -51,7 +51,7 @@ fn a_parent_is_awaited_until_nobody_serves_it_and_has_its_say_when_it_comes() {
     let [ban] = branch(&mut model, &fork, [member(FOUNDER, "@eve:far", "ban")]);
     let change = model.add_after(topic(FOUNDER, "Lathes"), &[fork[0].clone(), ban.clone()], &[]);
     server.push(&model, &change);
-    (0..10).for_each(|_| server.engine.review_waiting().unwrap());
+    (0..10).for_each(|_| server.engine.told().review_waiting().unwrap());
     server.run();
     assert!(!has(&server, &model, &change));
 
@@ -107,7 +107,7 @@ fn a_held_parent_that_gets_no_further_keeps_the_state_flagged_until_it_has_one_o
             .iter()
             .for_each(|id| server.offer(model[*id].event.clone(), Arrival::Fetched).unwrap());
 
-        (0..2).for_each(|_| server.engine.review_waiting().unwrap());
+        (0..2).for_each(|_| server.engine.told().review_waiting().unwrap());
         server.run();
         server.restart();
         server.settle_guesses();
@@ -131,7 +131,7 @@ fn a_witness_that_has_our_state_lets_our_users_read_while_a_held_parent_gets_no_
     let merge = model.add_after(message(FOUNDER, "Both"), &[fork[0].clone(), held.clone()], &[]);
     server.push(&model, &merge);
     server.offer(model[&held].event.clone(), Arrival::Fetched).unwrap();
-    (0..2).for_each(|_| server.engine.review_waiting().unwrap());
+    (0..2).for_each(|_| server.engine.told().review_waiting().unwrap());
     server.run();
     let other = &model[&fork[0]].before;
 
@@ -210,6 +210,27 @@ fn keyless_parents_change_nothing_and_lead_to_their_own() {
 }
 
 #[test]
+fn events_that_all_wait_behind_a_run_of_keyless_ones_keep_each_id_once() {
+    const COUNT: usize = 30;
+    let Scene { mut server, mut model } = Scene::new(RoomVersion::V10);
+    let keyless = [(); COUNT].map(|()| model.add(message(FOUNDER, "Keyless")));
+    let behind = |_| model.add_after(message(FOUNDER, "Behind"), &keyless[COUNT - 1..], &[]);
+    let behind = Vec::from_iter((0..COUNT).map(behind));
+    behind.iter().for_each(|id| server.push(&model, id));
+    for id in keyless[1..].iter().rev() {
+        server.lacks_key_for(&model, id, KeySearch::Failed);
+    }
+
+    let ids = server.engine.base.pending.addresses_of_awaited_ids();
+    assert!(ids.len() > COUNT * COUNT, "{}", ids.len());
+    assert!(std::collections::HashSet::<_>::from_iter(ids).len() <= 2 * COUNT);
+
+    server.push(&model, &keyless[0]);
+    assert_eq!(server.engine.base.pending.len(), 0);
+    assert!(server.engine.base.pending.addresses_of_awaited_ids().is_empty());
+}
+
+#[test]
 fn a_keyless_change_is_passed_only_once_the_room_does_without_it_and_counts_when_its_key_comes() {
     let (mut server, mut model, fork) = under_full_state();
     let [keyless, closing] = branch(&mut model, &fork, [topic(FOUNDER, "Lathes"), rule("invite")]);
@@ -220,7 +241,7 @@ fn a_keyless_change_is_passed_only_once_the_room_does_without_it_and_counts_when
     let event = &model[&keyless].event;
     let listed =
         wade_graph::Listed { hash: event.hash(), slot: event.slot().unwrap(), membership: None };
-    server.engine.go_on_without(vec![(listed, crate::Credence::None)]);
+    server.engine.judge().go_on_without(vec![(listed, crate::Credence::None)]);
     server.run();
     assert!(has(&server, &model, &closing) && !has(&server, &model, &keyless));
 
@@ -393,7 +414,7 @@ fn a_join_past_a_gap_that_nobody_serves_does_not_inherit_the_state_that_we_gave_
     server.give_up_on_missing();
     assert!(!has(&server, &model, &change));
 
-    server.engine.give_up_participation();
+    server.engine.base.give_up_participation();
     let join = model.add(member(ADA, ADA, "join"));
     server.join(&model, &join);
     server.restart();

@@ -29,7 +29,10 @@ fn fetch_what_is_owed(server: &mut Server, model: &Model, participation: u32) {
         }
         server.store_outliers(model, events.clone());
         let history = History { events, ..History::default() };
-        assert_eq!(server.engine.backfill(participation, &history).unwrap().needs_state, None);
+        assert_eq!(
+            server.engine.history().backfill(participation, &history).unwrap().needs_state,
+            None
+        );
         server.run();
     }
 }

@@ -70,7 +70,7 @@ fn what_a_banned_user_backdates_under_partial_state_is_not_in_the_history() {
 
         assert_eq!(count_shown(&server, &backdated), 0, "{case}");
         scroll_back(&mut server, &model, case);
-        server.engine.reauthorize_from(LogIndex::start_of(1));
+        server.engine.base.reauthorize_from(LogIndex::start_of(1));
         server.run();
         assert_eq!([&backdated, &said].map(|it| count_shown(&server, it)), [0, 5], "{case}");
     }
@@ -86,7 +86,11 @@ fn what_they_truly_said_is_shown_though_backfill_comes_to_it_by_a_side_branch_fi
         }
         let events = Vec::from_iter(backdated.iter().chain(&said[..4]).cloned());
         server.store_outliers(&model, events.clone());
-        server.engine.backfill(1, &crate::History { events, ..Default::default() }).unwrap();
+        server
+            .engine
+            .history()
+            .backfill(1, &crate::History { events, ..Default::default() })
+            .unwrap();
         server.resync(&model);
 
         scroll_back(&mut server, &model, 0);
@@ -105,7 +109,7 @@ fn what_a_banned_user_truly_said_is_shown_behind_an_event_that_cannot_be_stored(
     history.unusable.insert(keyless.clone(), model[&keyless].event.prev_events().to_vec());
     server.store_outliers(&model, history.events.clone());
 
-    server.engine.backfill(1, &history).unwrap();
+    server.engine.history().backfill(1, &history).unwrap();
     server.run();
 
     assert_eq!(count_shown(&server, &said), 5);
@@ -153,17 +157,17 @@ fn what_a_banned_user_truly_said_is_shown_behind_an_event_that_is_lost() {
     let mut history = model.history();
     history.events.retain(|id| *id != lost);
     server.store_outliers(&model, history.events.clone());
-    server.engine.backfill(1, &history).unwrap();
+    server.engine.history().backfill(1, &history).unwrap();
     server.resync(&model);
 
     for _ in 0..3 {
-        server.engine.pass_lost_history(1).unwrap();
-        server.engine.backfill(1, &history).unwrap();
+        server.engine.history().pass_lost_history(1).unwrap();
+        server.engine.history().backfill(1, &history).unwrap();
         server.run();
     }
 
     assert_eq!(count_shown(&server, &said), 5);
-    assert!(!server.engine.pass_lost_history(1).unwrap());
+    assert!(!server.engine.history().pass_lost_history(1).unwrap());
 }
 
 /// The lost event is older than the ban, and a late message leads backfill below it.
@@ -181,11 +185,11 @@ fn a_lost_event_does_not_hide_the_older_history_of_a_banned_user() {
     let mut server = joined(&mut model, &trunk);
     server.push(&model, &late);
     server.store_outliers(&model, history.events.clone());
-    server.engine.backfill(1, &history).unwrap();
+    server.engine.history().backfill(1, &history).unwrap();
     server.resync(&model);
     server.restart();
 
-    server.engine.pass_lost_history(1).unwrap();
+    server.engine.history().pass_lost_history(1).unwrap();
     server.run();
 
     assert_eq!(count_shown(&server, &said), 5);
@@ -220,12 +224,12 @@ fn is_shown_after_a_long_way(fork: wade_graph::Draft) {
     let mut server = joined(&mut model, &trunk);
     server.push(&model, &late);
     server.store_outliers(&model, side.events.clone());
-    server.engine.backfill(1, &side).unwrap();
+    server.engine.history().backfill(1, &side).unwrap();
     server.resync(&model);
     assert_eq!(count_shown(&server, &said), 0);
 
     server.store_outliers(&model, history.events.clone());
-    server.engine.backfill(1, &history).unwrap();
+    server.engine.history().backfill(1, &history).unwrap();
     server.run();
 
     assert_eq!(count_shown(&server, &said), 5);
@@ -236,7 +240,8 @@ fn is_shown_after_a_long_way(fork: wade_graph::Draft) {
 fn a_frontier_that_an_older_build_has_saved_hides_no_history_of_a_banned_user() {
     let Story { model, mut server, said, .. } = story();
     server.resync(&model);
-    let (store, room) = (server.engine.cache().store.clone(), server.engine.cache().number);
+    let (store, room) =
+        (server.engine.base.cache().store.clone(), server.engine.base.cache().number);
     let mut gap = Gap::default();
     (gap.frontier, gap.oldest) = (said[4..].to_vec(), LogIndex::start_of(1));
     let mut batch = wade_store::Batch::default();
@@ -362,7 +367,7 @@ fn an_early_scroll_does_not_hide_a_user_who_joined_on_a_side_branch() {
     server.store_outliers(&model, first.clone());
     let untold = [(first[0].clone(), None)].into();
     let page = crate::History { events: first.to_vec(), states: untold, ..Default::default() };
-    assert_eq!(server.engine.backfill(1, &page).unwrap().added, 1);
+    assert_eq!(server.engine.history().backfill(1, &page).unwrap().added, 1);
 
     server.resync(&model);
 
@@ -395,7 +400,7 @@ fn a_banned_users_backdated_messages_stay_hidden_though_an_ancestor_of_our_join_
     server.resync(&model);
     assert_eq!(count_shown(&server, &backdated), 0);
 
-    server.engine.pass_lost_history(1).unwrap();
+    server.engine.history().pass_lost_history(1).unwrap();
     scroll_back(&mut server, &model, 0);
 
     assert!(count_shown(&server, &backdated) == 0, "a lost ancestor lets backdated messages in");
@@ -468,7 +473,7 @@ fn stays_if_it_claims(claims: &[(&str, u64)], listed: &[OwnedServerName]) -> boo
     model.add(member(FOUNDER, ADA, "invite"));
     chatter(&mut model);
     let mut server = ada_joins(&mut model);
-    server.engine.add_listed_servers(server_name!("hub"), listed).unwrap();
+    server.engine.outbox().add_listed_servers(server_name!("hub"), listed).unwrap();
     let mut spam = model.sign_after(message(MALLORY, "Spam"), &before_the_ban, &[]);
     for (field, value) in claims {
         spam = reissued(model.oracle.version, &spam, field, json!(value));

@@ -32,7 +32,9 @@ fn scroll_back(server: &mut Server, model: &Model) -> Vec<OwnedEventId> {
     for page in [&model.order[recent..], &model.order[..recent]] {
         server.store_outliers(model, page.to_vec());
         let mut history = History { events: page.to_vec(), ..History::default() };
-        while let Some((id, stop)) = server.engine.backfill(1, &history).unwrap().needs_state {
+        while let Some((id, stop)) =
+            server.engine.history().backfill(1, &history).unwrap().needs_state
+        {
             if stop == Stop::Verdict {
                 let state = server.make_state(model, &model[&id].before);
                 history.states.insert(id.clone(), Some(full(state)));
@@ -93,7 +95,7 @@ fn assert_shows_the_accepted(server: &Server, model: &Model) {
 }
 
 fn withdrawn(server: &Server) -> Vec<OwnedEventId> {
-    let (cache, end) = (server.engine.cache(), StreamPosition(i64::MAX as u64));
+    let (cache, end) = (server.engine.base.cache(), StreamPosition(i64::MAX as u64));
     let mut ids = cache.store.withdrawals(cache.number, StreamPosition(0), end).unwrap();
     ids.sort();
     ids
@@ -122,7 +124,8 @@ fn what_a_peer_says_it_rejects_costs_no_request_for_state() {
     server.store_outliers(&model, events.clone());
     let disowned = events.iter().filter(|id| !model[*id].accepted).cloned().collect();
 
-    let page = server.engine.backfill(1, &History { events, disowned, ..History::default() });
+    let page =
+        server.engine.history().backfill(1, &History { events, disowned, ..History::default() });
 
     assert_eq!(page.unwrap().needs_state, None);
 }
@@ -163,7 +166,7 @@ fn history_has_what_was_said_on_a_join_that_lost_only_to_the_users_next() {
     let events = vec![hello.clone()];
     server.store_outliers(&model, events.clone());
 
-    server.engine.backfill(1, &History { events, ..History::default() }).unwrap();
+    server.engine.history().backfill(1, &History { events, ..History::default() }).unwrap();
     server.run();
 
     assert!(server.shown(Display::Quiet).contains(&hello));
@@ -185,7 +188,7 @@ fn history_goes_on_from_what_we_hold_and_past_a_lost_event() {
     server.run();
     assert!(server.shown(Display::Quiet).contains(&late));
     assert!(!backfill_from_store(&mut server));
-    assert!(server.engine.pass_lost_history(1).unwrap());
+    assert!(server.engine.history().pass_lost_history(1).unwrap());
     assert!(backfill_from_store(&mut server));
     server.run();
 
@@ -294,7 +297,7 @@ fn a_peer_can_keep_history_from_being_shown_but_cannot_unsay_the_state() {
 
     let history =
         History { events, disowned: vec![levels.clone(), said.clone()], ..History::default() };
-    server.engine.backfill(1, &history).unwrap();
+    server.engine.history().backfill(1, &history).unwrap();
     server.run();
 
     let shown = server.shown(Display::Quiet);

@@ -43,7 +43,10 @@ fn every_event_that_the_state_does_without_is_sought() {
     const EVENTS: usize = 16_385;
     let (mut server, ..) = under_full_state();
 
-    server.engine.forgo(unknown_events(EVENTS).map(|id| EventHash::of(&id).unwrap()).collect());
+    server
+        .engine
+        .told()
+        .forgo(unknown_events(EVENTS).map(|id| EventHash::of(&id).unwrap()).collect());
     server.run();
 
     let sought = server.engine.status().forgone.len();
@@ -56,7 +59,7 @@ fn every_branch_of_the_history_is_followed() {
     let mut server = ada_joins(&mut room());
     let branches = Vec::from_iter(unknown_events(501));
 
-    server.engine.replace_frontier(&branches).unwrap();
+    server.engine.history().replace_frontier(&branches).unwrap();
     server.run();
 
     let frontier = server.view().gap(1).unwrap().unwrap().frontier;
@@ -87,12 +90,12 @@ fn give_frontier(server: &mut Server, model: &Model, has: impl Fn(&ruma::OwnedEv
     let history =
         History { events: gap.frontier.into_iter().filter(has).collect(), ..History::default() };
     server.store_outliers(model, history.events.clone());
-    while let Some((id, _)) = server.engine.backfill(1, &history).unwrap().needs_state {
+    while let Some((id, _)) = server.engine.history().backfill(1, &history).unwrap().needs_state {
         server.store_outliers(model, model.order.clone());
         server.supply_state(model, &id);
     }
     if history.events.is_empty() {
-        server.engine.pass_lost_history(1).unwrap();
+        server.engine.history().pass_lost_history(1).unwrap();
     }
     server.run();
 }

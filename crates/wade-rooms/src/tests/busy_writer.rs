@@ -74,7 +74,7 @@ fn a_ban_hides_a_message_that_evades_it_in_the_same_turn() {
 #[test]
 fn a_long_chain_of_power_levels_does_not_send_every_merge_to_the_background() {
     let (mut server, mut model, _) = under_full_state();
-    let cache = ReadCache { tuning: &FEW_READS, ..server.engine.cache().clone() };
+    let cache = ReadCache { tuning: &FEW_READS, ..server.engine.base.cache().clone() };
     server.engine = Engine::load(cache, server.engine.identity().clone()).unwrap();
     let mut events = Vec::new();
     for level in 0..FEW_READS.resolution_reads {

@@ -123,7 +123,7 @@ fn history_that_the_other_server_never_fetched_is_backfilled_into_its_place() {
     assert_eq!(server.view().gap(2).unwrap().unwrap().frontier, [model.order[first + 4].clone()]);
     let events: Vec<OwnedEventId> = model.order[..missing.end].to_vec();
     server.store_outliers(&model, events.clone());
-    server.engine.backfill(2, &History { events, ..History::default() }).unwrap();
+    server.engine.history().backfill(2, &History { events, ..History::default() }).unwrap();
     server.run();
     assert_eq!(server.shown(Display::Quiet), model.order);
     assert!(server.view().gap(2).unwrap().is_none());
@@ -157,7 +157,7 @@ fn assert_a_side_branch_is_backfilled(
     for participation in (1..=3).rev() {
         if server.view().gap(participation).unwrap().is_some() {
             let history = History { events: model.order.clone(), ..History::default() };
-            server.engine.backfill(participation, &history).unwrap();
+            server.engine.history().backfill(participation, &history).unwrap();
             server.run();
         }
     }

@@ -138,7 +138,7 @@ fn a_crowd_of_heads_with_one_state_is_merged_since_a_change_may_wait_behind_it()
 fn is_shown_after_a_ban(size: usize) -> bool {
     let (mut model, joins, [mut server, _]) = a_crowd(size);
     // With the tests' small steps, no crowd is ever resolved on the writer's thread.
-    let cache = ReadCache { tuning: &Tuning::DEFAULT, ..server.engine.cache().clone() };
+    let cache = ReadCache { tuning: &Tuning::DEFAULT, ..server.engine.base.cache().clone() };
     server.engine = Engine::load(cache, server.engine.identity().clone()).unwrap();
     server.urgency = Urgency::OneTurn;
     let again = model.add_after(member(MALLORY, MALLORY, "join"), &joins[..1], &[]);

@@ -79,8 +79,8 @@ fn the_date_of_an_unproven_event_in_our_name_moves_none_of_ours() {
     let (mut server, mut model) = set_back(23);
     let made_up = model.heads().remove(0);
     let made_up = server.view().find(&made_up).unwrap().unwrap();
-    server.engine.note_unproven(&made_up);
-    server.engine.list_unproven(&[made_up.index]);
+    server.engine.judge().note_unproven(&made_up);
+    server.engine.judge().list_unproven(&[made_up.index]);
 
     let leave = leaves(&mut server, &mut model, ADA);
 
@@ -150,7 +150,7 @@ fn after_a_change_of_the_levels_a_leave_counts_however_far_our_clock_has_gone_ba
     let levels = [model.add(model.levels(FOUNDER, serde_json::json!({})))];
     server.push(&model, &levels[0]);
     assert!(leave_is_refused(&server, &model));
-    server.engine.status().unchecked.keys().for_each(|&it| server.engine.mark_checked(it));
+    server.engine.status().unchecked.keys().for_each(|&it| server.engine.told().mark_checked(it));
     assert!(!leave_is_refused(&server, &model));
 
     let leave = leaves(&mut server, &mut model, ADA);

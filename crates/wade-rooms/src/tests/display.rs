@@ -31,7 +31,7 @@ fn show_early_and_rejoin(server: &mut Server, model: &mut Model, id: &OwnedEvent
     rejoin(server, model);
     server.resync(model);
     server.store_outliers(model, model.order.clone());
-    server.engine.backfill(2, &model.history()).unwrap();
+    server.engine.history().backfill(2, &model.history()).unwrap();
     server.run();
 }
 
@@ -87,7 +87,11 @@ fn what_an_estimate_has_hidden_is_shown_once_backfill_reaches_the_creation() {
     let events = model.order[model.number(&hello)..].to_vec();
     server.store_outliers(&model, events.clone());
     let untold = [(hello.clone(), None)].into();
-    server.engine.backfill(1, &History { events, states: untold, ..History::default() }).unwrap();
+    server
+        .engine
+        .history()
+        .backfill(1, &History { events, states: untold, ..History::default() })
+        .unwrap();
     server.run();
     assert!(!server.shown(Display::Quiet).contains(&hello));
     let since = server.engine.status().position;
@@ -117,7 +121,7 @@ fn a_message_that_a_lie_had_withdrawn_after_a_rejoin_comes_back_with_the_truth()
     let (view, truth) = (server.view(), server.make_state(&model, &model[&parent].before));
     let parent = view.find(&parent).unwrap().unwrap().index;
     let lie = view.meta(parent).unwrap().supplied_state.unwrap();
-    assert!(server.engine.replace_supplied_state(parent, lie, truth).unwrap());
+    assert!(server.engine.judge().replace_supplied_state(parent, lie, truth).unwrap());
     server.run();
 
     assert!(server.shown(Display::Late).contains(&hello));
@@ -150,7 +154,7 @@ fn clients_are_told_of_a_message_that_a_corrected_state_lets_them_read() {
         server.wait_for(Duration::from_secs(10));
 
         assert!(may_see(&server));
-        let cache = server.engine.cache();
+        let cache = server.engine.base.cache();
         let notice = cache.store.noticed_from(cache.number, since).unwrap();
         assert_eq!(notice.is_some(), was_kept_back);
     }

@@ -41,14 +41,16 @@ fn replay(
     let parties = BTreeSet::from([server_name!("witness").to_owned()]);
     let mut replay = Replay::new(&past, bases, server.engine.status().state_epoch);
     loop {
-        let turn = server.engine.replay(&mut replay, &parties).unwrap();
+        let turn = server.engine.told().replay(&mut replay, &parties).unwrap();
         server.run();
         match turn {
             ReplayTurn::Unfinished => {}
             ReplayTurn::Costly(event, states) => {
                 let merged = resolve(&server.view(), model.oracle.version, &states).unwrap();
-                replay
-                    .resolved(event, server.engine.edit_state(merged.base, merged.edits).unwrap());
+                replay.resolved(
+                    event,
+                    server.engine.base.edit_state(merged.base, merged.edits).unwrap(),
+                );
             }
             ReplayTurn::Over(outcome) => return (outcome, past.passed()),
         }
@@ -149,11 +151,12 @@ fn a_dispute_ends_when_its_witness_agrees_and_is_checked_again_when_it_lapses() 
         let truth = model[&parent].before.clone();
         let mut server = joins_on(&mut model, &parent, &truth);
         server.compare(&model, Trust::Vouched, |id| without(&model[id].before, &set));
-        server.engine.mark_checked(server.view().find(&parent).unwrap().unwrap().index);
+        let index = server.view().find(&parent).unwrap().unwrap().index;
+        server.engine.told().mark_checked(index);
         assert!(is_disputed(&server));
 
         match lapses {
-            true => server.engine.let_disputes_lapse(server_name!("witness")),
+            true => server.engine.told().let_disputes_lapse(server_name!("witness")),
             false => server.compare(&model, Trust::Vouched, |id| model[id].before.clone()),
         }
 

@@ -127,7 +127,7 @@ fn expire_at_random(case: &Case) {
             0 => server.restart(),
             1..4 => server.expire(rng.random_range(0..20), NOTHING_OWED),
             4 => {
-                server.engine.reauthorize_from(LogIndex::start_of(1));
+                server.engine.base.reauthorize_from(LogIndex::start_of(1));
                 server.run();
             }
             _ => {}

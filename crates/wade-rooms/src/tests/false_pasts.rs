@@ -147,7 +147,7 @@ fn a_false_state_does_not_replace_the_one_before_the_first_event_that_has_not_ex
     lie.retain(|(_, key), _| key != SPAMMER);
 
     past.lie(past.last.clone(), lie);
-    past.server.engine.reauthorize_from(LogIndex::MIN);
+    past.server.engine.base.reauthorize_from(LogIndex::MIN);
     past.server.run();
 
     past.assert_unharmed();
@@ -327,7 +327,7 @@ fn what_the_history_rejects_leaves_a_state_that_was_told_behind_an_invented_pare
     assert!(state(&server) != model.current());
     server.store_outliers(&model, model.order.iter().filter(|id| **id != withheld).cloned());
 
-    server.engine.derive_supplied_states().unwrap();
+    server.engine.told().derive_supplied_states().unwrap();
     server.run();
     assert!(state(&server) == model.current(), "the forged ban stays");
 

@@ -345,7 +345,7 @@ fn an_event_that_has_failed_a_turn_stays_pending_and_the_room_goes_on() {
     let mut scene = Scene::new(RoomVersion::V12, We::WereThere);
     let faulty = scene.model.add(topic(FOUNDER, "Faulty"));
     let fail = || Err(crate::Error::invalid("a fault of ours"));
-    scene.server.engine.faults.unless_failing(&faulty, fail).unwrap_err();
+    scene.server.engine.base.agenda.faults.unless_failing(&faulty, fail).unwrap_err();
 
     scene.server.push(&scene.model, &faulty);
 

@@ -48,7 +48,7 @@ fn we_sign_no_merge_with_a_part_of_a_deep_fork_though_it_is_resolved_between_two
     let (mut server, mut model, far) = one_side_of_a_deep_fork(folder.path());
     server.send(&mut model, message("@ada:near", "apart")).unwrap();
     let mut parents_after = |page: &[OwnedEventId], is_backlog_arriving| {
-        server.engine.expect_more_of_any_fork(is_backlog_arriving);
+        server.engine.base.expect_more_of_any_fork(is_backlog_arriving);
         page.iter().for_each(|id| server.push(&model, id));
         assert!(server.engine.status().is_steady);
         let own = server.send(&mut model, message("@ada:near", "hello")).unwrap();
@@ -105,8 +105,8 @@ fn a_merge_that_was_under_way_when_an_intact_copy_came_is_worked_out_again() {
     server.engine.receive(vec![copy], ruma::server_name!("hub"), Arrival::Pushed).unwrap();
     server.engine.advance_while(|| true).unwrap();
     server.engine.commit().unwrap();
-    let merge = server.engine.merges_to_start(much_later()).remove(0);
-    let resolution = merge.work_out(server.engine.cache()).unwrap();
+    let merge = server.engine.heads().merges_to_start(much_later()).remove(0);
+    let resolution = merge.work_out(server.engine.base.cache()).unwrap();
 
     server.urgency = Urgency::OneTurn;
     server.push(&model, &guarded);

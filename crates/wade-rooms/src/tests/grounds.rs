@@ -25,7 +25,7 @@ impl Server {
     /// No witness can tell any more than it has.
     pub(super) fn settle_guesses(&mut self) {
         let status = self.engine.status();
-        self.engine.settle_guesses(status.log_end, &status.heads).unwrap();
+        self.engine.told().settle_guesses(status.log_end, &status.heads).unwrap();
         self.run();
     }
 
@@ -99,7 +99,11 @@ fn a_witnesses_word_is_kept_unedited_on_its_branch() {
     [&across, &answer, &merge].iter().for_each(|id| server.push(&model, id));
 
     let told = server.make_state(&model, &model[&across].before);
-    server.engine.supply_believed(&across, ours, Some(told), ruma::server_name!("hub")).unwrap();
+    server
+        .engine
+        .told()
+        .supply_believed(&across, ours, Some(told), ruma::server_name!("hub"))
+        .unwrap();
     server.run();
 
     for id in [&across, &answer] {

@@ -282,7 +282,7 @@ fn a_stale_state_for_a_page_of_history_opens_nothing_that_a_known_parent_closes(
     server.store_outliers(&model, events.clone());
 
     let mut history = History { events, ..History::default() };
-    while let Some((id, _)) = server.engine.backfill(1, &history).unwrap().needs_state {
+    while let Some((id, _)) = server.engine.history().backfill(1, &history).unwrap().needs_state {
         let state =
             server.make_state(&model, &model[if id == lie { &invented } else { &id }].before);
         assert!(history.states.insert(id, Some(full(state))).is_none(), "it asks for ever");

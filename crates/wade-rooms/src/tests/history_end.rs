@@ -35,7 +35,7 @@ fn offer(model: &Model, heads: &[OwnedEventId], cited: usize, length: usize) -> 
 
 fn joined_on(model: &mut Model, parents: &[OwnedEventId], end: &HistoryEnd) -> Server {
     let mut server = joined(model, parents);
-    server.engine.end_history_at(end.clone()).unwrap();
+    server.engine.history().end_history_at(end.clone()).unwrap();
     server.run();
     server
 }
@@ -43,7 +43,7 @@ fn joined_on(model: &mut Model, parents: &[OwnedEventId], end: &HistoryEnd) -> S
 fn feed(server: &mut Server, model: &Model, events: &[OwnedEventId]) {
     server.store_outliers(model, events.to_vec());
     let history = History { events: events.to_vec(), giver: Giver::Feed, ..History::default() };
-    assert_eq!(server.engine.backfill(1, &history).unwrap().needs_state, None);
+    assert_eq!(server.engine.history().backfill(1, &history).unwrap().needs_state, None);
     server.run();
 }
 
@@ -118,7 +118,7 @@ fn the_first_screen_needs_no_peer_and_never_changes_whatever_comes_from_beside_t
         late.extend(unheard.iter().cloned());
         late.shuffle(rng);
         // The feed names whatever its resident has got since the offer.
-        server.engine.note_news(&late).unwrap();
+        server.engine.history().note_news(&late).unwrap();
         let fed_at = rng.random_range(0..late.len()) * usize::from(rng.random_bool(0.5));
 
         let mut screen = None;
@@ -199,7 +199,7 @@ fn a_message_from_far_below_the_first_screen_reaches_a_sync_if_the_resident_got_
 {
     let (mut server, model, hello) = a_slow_clock_crosses_the_join(5);
 
-    server.engine.note_news(std::slice::from_ref(&hello)).unwrap();
+    server.engine.history().note_news(std::slice::from_ref(&hello)).unwrap();
     server.run();
 
     assert_is_news_once_answered(server, model, hello);

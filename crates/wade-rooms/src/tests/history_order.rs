@@ -133,7 +133,8 @@ fn a_ban_that_is_found_late_follows_its_ancestors_though_no_peer_gives_the_messa
     let mut server = joined(&mut model, &trunk);
     server.resync(&model);
     let scroll_without_peers = |server: &mut Server| {
-        while backfill_from_store(server) || server.engine.pass_lost_history(1).unwrap() {}
+        while backfill_from_store(server) || server.engine.history().pass_lost_history(1).unwrap() {
+        }
         give_up_on_the_frontier(server);
     };
     scroll_without_peers(&mut server);
@@ -147,12 +148,96 @@ fn a_ban_that_is_found_late_follows_its_ancestors_though_no_peer_gives_the_messa
     assert_eq!(shown, expected);
 }
 
-fn give_up_on_the_frontier(server: &mut Server) {
-    let mut rest = server.engine.order_cut_off_rows(1, None).unwrap();
-    while rest.is_some() {
-        rest = server.engine.order_cut_off_rows(1, rest).unwrap();
+#[test]
+fn a_branch_that_is_found_late_follows_its_ancestors_though_the_events_between_have_no_key() {
+    let mut model = room();
+    let fork = model.add(message(FOUNDER, "Before the fork"));
+    let keyless = ["One", "Two"].map(|body| model.add(message(MALLORY, body)));
+    let late = model.add(message(FOUNDER, "On the branch"));
+    let trunk = (0..10)
+        .fold(vec![fork.clone()], |it, _| vec![model.add_after(message(FOUNDER, "On"), &it, &[])]);
+    let mut server = joined(&mut model, &trunk);
+    server.resync(&model);
+    let mut events = model.order[model.number(&fork)..model.order.len() - 1].to_vec();
+    events.retain(|id| !keyless.contains(id) && *id != late);
+    server.store_outliers(&model, events.iter().chain([&late]).cloned());
+    server.engine.history().backfill(1, &History { events, ..History::default() }).unwrap();
+    server.engine.history().add_old_heads(std::slice::from_ref(&late)).unwrap();
+    server.run();
+
+    let unusable = keyless.map(|id| (id.clone(), model[&id].event.prev_events().to_vec())).into();
+    let page = History { events: vec![late.clone()], unusable, ..History::default() };
+    server.engine.history().backfill(1, &page).unwrap();
+    server.run();
+
+    let mut shown = read(&server, everything(&server), Direction::Forward);
+    shown.retain(|id| [&fork, &late].contains(&id));
+    assert_eq!(shown, [fork, late]);
+}
+
+/// Peers refuse history to a server whose last user has left, so it goes on from the state.
+#[test]
+fn an_old_message_that_came_as_news_precedes_the_state_that_follows_it_beyond_a_loss() {
+    for is_its_parent_lost in [false, true] {
+        let (mut model, mut expected, mut pushed) = (room(), Vec::new(), Vec::new());
+        for user in &SENDERS[1..] {
+            if is_its_parent_lost {
+                model.add(message(FOUNDER, "Lost"));
+            }
+            pushed.push(model.add(message(FOUNDER, "Pushed")));
+            expected.extend(pushed.last().cloned());
+            model.add(message(FOUNDER, "Lost"));
+            expected.push(model.add(member(user, user, "join")));
+        }
+        model.add(message(FOUNDER, "Lost"));
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        for id in &pushed {
+            server.push(&model, id);
+            server.supply_state(&model, id);
+        }
+
+        while backfill_from_store(&mut server)
+            || server.engine.history().pass_lost_history(1).unwrap()
+        {}
+        server.run();
+        give_up_on_the_frontier(&mut server);
+
+        let mut shown = read(&server, everything(&server), Direction::Forward);
+        shown.retain(|id| expected.contains(id));
+        assert_eq!(shown, expected, "{is_its_parent_lost}");
     }
-    server.engine.pass_unsettled(1).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "known issue: a large room's history ends at a lost event")]
+fn history_goes_on_beyond_a_lost_event_in_a_room_of_any_size() {
+    for members in [20, 2000] {
+        let mut model = room();
+        let users = (0..members).map(|n| format!("@user{n}:north"));
+        users.for_each(|user| drop(model.add(member(&user, &user, "join"))));
+        let older = model.add(topic(FOUNDER, "Beyond the loss"));
+        chatter(&mut model);
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+
+        backfill_from_store(&mut server);
+        server.engine.history().pass_lost_history(1).unwrap();
+        backfill_from_store(&mut server);
+        server.run();
+
+        let goes_on = server.shown(Display::Quiet).contains(&older);
+        assert!(goes_on || members > 20, "a small room's does");
+        assert!(goes_on, "known issue: a large room's history ends at a lost event");
+    }
+}
+
+fn give_up_on_the_frontier(server: &mut Server) {
+    let mut rest = server.engine.history().order_cut_off_rows(1, None).unwrap();
+    while rest.is_some() {
+        rest = server.engine.history().order_cut_off_rows(1, rest).unwrap();
+    }
+    server.engine.history().pass_unsettled(1).unwrap();
     server.run();
 }
 
@@ -172,10 +257,10 @@ fn a_branch_whose_start_is_lost_follows_its_ancestors_though_thousands_were_fetc
     let mut server = joined(&mut model, &[trunk]);
     server.resync(&model);
     server.store_outliers(&model, history.events.clone());
-    server.engine.backfill(1, &history).unwrap();
+    server.engine.history().backfill(1, &history).unwrap();
     server.push(&model, &late);
     server.supply_state(&model, &late);
-    server.engine.backfill(1, &history).unwrap();
+    server.engine.history().backfill(1, &history).unwrap();
 
     give_up_on_the_frontier(&mut server);
 
@@ -200,7 +285,9 @@ fn a_message_whose_depth_a_liar_has_pulled_down_stays_after_the_history_beyond_a
     server.resync(&model);
     server.store_outliers(&model, given.clone());
 
-    while backfill_from_store(&mut server) || server.engine.pass_lost_history(1).unwrap() {}
+    while backfill_from_store(&mut server) || server.engine.history().pass_lost_history(1).unwrap()
+    {
+    }
     give_up_on_the_frontier(&mut server);
 
     let mut shown = read(&server, everything(&server), Direction::Forward);
@@ -216,10 +303,12 @@ fn a_scroll_is_in_order_though_only_part_of_a_stretch_has_come_that_was_taken_fo
     let newest = model.order[start + 5..].to_vec();
     let mut server = ada_joins(&mut model);
     server.resync(&model);
-    while backfill_from_store(&mut server) || server.engine.pass_lost_history(1).unwrap() {}
+    while backfill_from_store(&mut server) || server.engine.history().pass_lost_history(1).unwrap()
+    {
+    }
     give_up_on_the_frontier(&mut server);
     server.store_outliers(&model, newest.clone());
-    server.engine.backfill(1, &History { events: newest, ..History::default() }).unwrap();
+    server.engine.history().backfill(1, &History { events: newest, ..History::default() }).unwrap();
     server.run();
 
     let shown = scroll_back(&mut server, &model, &mut Case::chosen(0, &[]).rng());
@@ -426,7 +515,7 @@ fn a_scroll_has_every_side_branch_however_many_there_are() {
     server.restart();
     while let Some(Gap { frontier: events, .. }) = server.view().gap(1).unwrap() {
         server.store_outliers(&model, events.clone());
-        server.engine.backfill(1, &History { events, ..History::default() }).unwrap();
+        server.engine.history().backfill(1, &History { events, ..History::default() }).unwrap();
         server.run();
     }
 
@@ -532,8 +621,8 @@ fn talk(model: &mut Model, rng: &mut StdRng, start: usize, manner: Talk) {
 
 /// Says whether history has grown.
 pub(super) fn backfill_from_store(server: &mut Server) -> bool {
-    let history = server.engine.stored_history(1).unwrap();
-    server.engine.backfill(1, &history).unwrap().added > 0
+    let history = server.engine.history().stored_history(1).unwrap();
+    server.engine.history().backfill(1, &history).unwrap().added > 0
 }
 
 /// Has a peer answer with a short page, the deepest events first. Says whether the gap was open.
@@ -553,7 +642,9 @@ pub(super) fn backfill(
         history.events.push(id);
     }
     server.store_outliers(model, history.events.clone());
-    while let Some((id, _)) = server.engine.backfill(participation, &history).unwrap().needs_state {
+    while let Some((id, _)) =
+        server.engine.history().backfill(participation, &history).unwrap().needs_state
+    {
         server.supply_state(model, &id);
     }
     server.run();

@@ -30,7 +30,7 @@ pub(super) fn read_page(
 ) -> usize {
     server.store_outliers(model, page.to_vec());
     let mut history = History { events: page.to_vec(), ..History::default() };
-    while let Some((id, _)) = server.engine.backfill(1, &history).unwrap().needs_state {
+    while let Some((id, _)) = server.engine.history().backfill(1, &history).unwrap().needs_state {
         let state = (!denied.contains(&id)).then(|| server.make_state(model, &model[&id].before));
         assert!(history.states.insert(id, state.map(full)).is_none(), "it asks for ever");
     }
@@ -89,10 +89,10 @@ fn a_short_history_keeps_the_secrets_of_a_setting_that_lost_to_its_senders_demot
     server.store_outliers(&model, events.clone());
 
     let history = History { events, avoids_estimates: true, ..History::default() };
-    let stop = server.engine.backfill(1, &history).unwrap().needs_state;
+    let stop = server.engine.history().backfill(1, &history).unwrap().needs_state;
     assert_eq!(stop.map(|(_, why)| why), Some(Stop::Ancestors));
     server.store_outliers(&model, model.order.clone());
-    server.engine.backfill(1, &history).unwrap();
+    server.engine.history().backfill(1, &history).unwrap();
     server.run();
 
     let seen = seen_by_ada(&server);
@@ -214,7 +214,7 @@ fn history_goes_on_in_order_past_events_that_cannot_be_stored() {
     server.store_outliers(&model, events.clone());
 
     let history = History { events, unusable: unusable.into(), ..History::default() };
-    server.engine.backfill(1, &history).unwrap();
+    server.engine.history().backfill(1, &history).unwrap();
     server.run();
 
     let shown = server.shown(Display::Quiet);
@@ -305,7 +305,7 @@ fn no_state_is_asked_for_where_history_follows_an_earlier_stay() {
     server.store_outliers(&model, heard.to_vec());
 
     let history = History { events: heard.to_vec(), ..History::default() };
-    let page = server.engine.backfill(2, &history).unwrap();
+    let page = server.engine.history().backfill(2, &history).unwrap();
 
     assert!(page.needs_state.is_none());
 }
@@ -400,7 +400,7 @@ fn an_estimate_is_replaced_once_the_whole_history_is_fetched_to_check_the_state(
     assert!(is_estimated(&server));
 
     server.store_outliers(&model, model.order.clone());
-    server.engine.derive_supplied_states().unwrap();
+    server.engine.told().derive_supplied_states().unwrap();
     server.run();
 
     assert!(!is_estimated(&server));

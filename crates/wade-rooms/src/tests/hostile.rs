@@ -157,7 +157,7 @@ fn a_join_that_chooses_costly_parents_has_them_merged_away_from_the_writer() {
     assert!(server.engine.admit_if_cheap(join.clone()).unwrap().is_err());
 
     let (room, admitted) = tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let room = Room::start(server.engine, Arc::default(), Arc::default());
+        let room = Room::start(server.engine.into(), Arc::default(), Arc::default());
         (room.clone(), room.admit(join).await.unwrap())
     });
 

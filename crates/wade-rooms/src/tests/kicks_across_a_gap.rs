@@ -24,7 +24,7 @@ pub(super) fn obeys(server: &mut Server, model: &Model, kick: &OwnedEventId) -> 
     server.push(model, kick);
     let (view, ours) = (server.view(), server.engine.status().state.known());
     let edits = view.undo_changes_since(&view.find(kick).unwrap().unwrap(), ours).unwrap();
-    let guess = server.engine.edit_state(ours, edits).unwrap();
+    let guess = server.engine.base.edit_state(ours, edits).unwrap();
     server.run();
     assert!(server.is_told_state(model, kick, &server.whole(model, guess), "newcomer"));
     server.whole(model, server.engine.status().state.known()).into_values().collect()
@@ -70,7 +70,7 @@ fn keeps_what_bo_did(version: RoomVersion, heard: usize, messages: usize) -> boo
     after[1..].iter().for_each(|id| server.push(model, id));
 
     let at_once = scene.state();
-    scene.server.engine.reauthorize_from(LogIndex::start_of(1));
+    scene.server.engine.base.reauthorize_from(LogIndex::start_of(1));
     scene.server.run();
     scene.server.restart();
     let has_kept = at_once == scene.model[&lost].before && scene.state() == at_once;

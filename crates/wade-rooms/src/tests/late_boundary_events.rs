@@ -131,10 +131,13 @@ fn a_lagging_servers_branch_below_our_join_is_walked_once_however_many_events_ci
     server.resync(&model);
 
     let citer = server.view().find(&citers[1]).unwrap().unwrap();
-    assert_eq!(server.engine.count_predecessors(&citer).unwrap(), parents.len());
+    assert_eq!(server.engine.heads().count_predecessors(&citer).unwrap(), parents.len());
     server.assert_agrees(&model);
     server.restart();
-    assert!(server.engine.count_predecessors(&citer).unwrap() > 50, "the branch is below the join");
+    assert!(
+        server.engine.heads().count_predecessors(&citer).unwrap() > 50,
+        "the branch is below the join"
+    );
 }
 
 /// Its server had yet to hear of our join, and so did not push it.

@@ -59,7 +59,9 @@ pub(super) fn follow(server: &mut Server, model: &Model, start: usize) {
 pub(super) fn scroll_back(server: &mut Server, model: &Model) -> Vec<OwnedEventId> {
     server.store_outliers(model, model.order.clone());
     let mut asked = Vec::new();
-    while let Some((id, _)) = server.engine.backfill(1, &model.history()).unwrap().needs_state {
+    while let Some((id, _)) =
+        server.engine.history().backfill(1, &model.history()).unwrap().needs_state
+    {
         server.supply_state(model, &id);
         asked.push(id);
     }
@@ -193,7 +195,11 @@ pub(super) fn tie_loose_ends(server: &mut Server, model: &Model) {
         let participation = server.engine.status().to_backfill[0];
         let events = server.view().gap(participation).unwrap().unwrap().frontier;
         server.store_outliers(model, events.clone());
-        server.engine.backfill(participation, &History { events, ..History::default() }).unwrap();
+        server
+            .engine
+            .history()
+            .backfill(participation, &History { events, ..History::default() })
+            .unwrap();
         server.run();
     }
 }

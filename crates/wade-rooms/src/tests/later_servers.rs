@@ -147,7 +147,7 @@ fn no_history_is_shared_with_a_later_server_until_the_witnesses_are_heard() {
     assert!(server.view().find_copy_for("far".try_into().unwrap(), &before).unwrap().is_none());
     assert_eq!(is_sent(&server, "far", &before), [false; 2]);
     assert_eq!(is_sent(&server, "far", &after), [true; 2]);
-    server.engine.stop_awaiting_witnesses();
+    server.engine.told().stop_awaiting_witnesses();
     assert!(server.serves("far", &before));
 }
 
@@ -163,7 +163,7 @@ fn history_whose_state_is_known_is_shared_once_the_wait_for_witnesses_ends() {
     server.supply_state(&model, &page[0]);
     assert!(!server.serves("far", &page[0]));
 
-    server.engine.stop_awaiting_witnesses();
+    server.engine.told().stop_awaiting_witnesses();
 
     assert!(!server.engine.status().unchecked.is_empty());
     assert!(server.serves("far", &page[0]) && !server.serves("far", &page[1]));
@@ -387,7 +387,11 @@ fn a_server_that_comes_back_is_given_only_what_we_say_from_then_on() {
 #[test]
 fn a_server_that_a_witness_lists_is_given_what_we_say_next_whatever_our_clock_says() {
     let (mut model, mut server) = partial_room();
-    server.engine.add_listed_servers(server_name!("hub"), &[owned_server_name!("far")]).unwrap();
+    server
+        .engine
+        .outbox()
+        .add_listed_servers(server_name!("hub"), &[owned_server_name!("far")])
+        .unwrap();
     server.run();
     server.restart();
 

@@ -288,7 +288,7 @@ fn when_the_states_of_a_backlog_have_expired_it_is_shown_and_its_newest_event_is
     let backlog = Vec::from_iter((0..50).map(|_| model.add(message(BOB, "while you were away"))));
     backlog.iter().for_each(|id| server.push(&model, id));
 
-    server.engine.report_denied(&backlog[0]).unwrap();
+    server.engine.told().report_denied(&backlog[0]).unwrap();
     server.run();
     server.wait_a_moment();
     assert!(server.shown(Display::Live).ends_with(&backlog));
@@ -317,13 +317,13 @@ fn an_event_that_is_served_and_leads_nowhere_holds_up_its_descendants_for_two_re
     server.offer(model[&served].event.clone(), Arrival::Fetched).unwrap();
     assert!(server.engine.status().missing.keys().eq([&join]));
 
-    server.engine.review_waiting().unwrap();
+    server.engine.told().review_waiting().unwrap();
     assert!(server.engine.status().boundary_events.is_empty());
-    server.engine.review_waiting().unwrap();
+    server.engine.told().review_waiting().unwrap();
     assert!(server.engine.status().boundary_events.keys().eq([&next]));
 
     server.restart();
-    (0..2).for_each(|_| server.engine.review_waiting().unwrap());
+    (0..2).for_each(|_| server.engine.told().review_waiting().unwrap());
     assert!(server.engine.status().boundary_events.keys().eq([&next]));
 }
 
@@ -339,7 +339,7 @@ fn reviews_until_bridged(author: &str, source: &ServerName) -> usize {
     let is_asked_about = |_: &usize| {
         let page = endless.drain(endless.len() - 110..).map(|id| model[&id].event.clone());
         server.engine.receive(page.collect(), source, Arrival::Fetched).unwrap();
-        server.engine.review_waiting().unwrap();
+        server.engine.told().review_waiting().unwrap();
         server.run();
         server.engine.status().boundary_events.contains_key(&change)
     };
@@ -387,7 +387,7 @@ fn holes_that_nobody_fills_take_turns() {
         let missing = server.engine.status().missing;
         assert_eq!(missing.len(), 32);
         unsought.retain(|id| !missing.contains_key(id));
-        server.engine.review_waiting().unwrap();
+        server.engine.told().review_waiting().unwrap();
     }
 
     assert!(unsought.is_empty());
@@ -433,14 +433,14 @@ fn a_backlog_whose_states_have_expired_gives_its_senders_quota_back_and_is_not_f
         let expired = model.add(message(ROGUES[0], "Expired"));
         let backlog = Vec::from_iter((0..50).map(|_| model.add(message(BOB, "Meanwhile"))));
         backlog.iter().for_each(|id| server.push(&model, id));
-        server.engine.report_denied(&backlog[0]).unwrap();
+        server.engine.told().report_denied(&backlog[0]).unwrap();
         server.run();
         server.wait_a_moment();
         backlog[..2].iter().for_each(|id| server.engine.set_aside(id).unwrap());
         server.run();
         server.supply_state(&model, &backlog[49]);
 
-        (0..2).for_each(|_| server.engine.review_waiting().unwrap());
+        (0..2).for_each(|_| server.engine.told().review_waiting().unwrap());
         server.run();
         if restarts {
             server.restart();

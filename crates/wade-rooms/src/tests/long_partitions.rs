@@ -110,7 +110,7 @@ fn hidden_messages_that_an_early_build_forgot_are_shown_if_their_sender_has_been
     let said = talk(&mut model, BEN, join, 3);
     take_in(&mut server, &model, start);
     let forget = |server: &mut Server, field| {
-        let (cache, mut batch) = (server.engine.cache(), wade_store::Batch::default());
+        let (cache, mut batch) = (server.engine.base.cache(), wade_store::Batch::default());
         batch.remove_room_field(cache.number, field);
         cache.store.commit_blocking(batch).unwrap();
         server.restart();

@@ -28,7 +28,7 @@ fn what_was_said_under_a_setting_that_lost_stays_secret_without_fetching_ahead()
             history.states.insert(id, Some(full(state)));
         }
     }
-    while let Some((id, _)) = server.engine.backfill(1, &history).unwrap().needs_state {
+    while let Some((id, _)) = server.engine.history().backfill(1, &history).unwrap().needs_state {
         let state = server.make_state(&model, &model[&id].before);
         history.states.insert(id, Some(full(state)));
     }

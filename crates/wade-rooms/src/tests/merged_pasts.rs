@@ -34,8 +34,8 @@ fn a_made_up_join() -> (Server, Model, OwnedEventId) {
     (0..3).for_each(|_| drop(model.add(message(EVE, "On top of both"))));
     let join = model.add(member(DEE, DEE, "join"));
     let forged = unproven_copy(model.oracle.version, &model[&opening[0]].event);
-    server.engine.store_outliers(vec![forged], Demand::Soon).unwrap();
-    server.engine.store_outliers(vec![model[&eve].event.clone()], Demand::Soon).unwrap();
+    server.engine.judge().store_outliers(vec![forged], Demand::Soon).unwrap();
+    server.engine.judge().store_outliers(vec![model[&eve].event.clone()], Demand::Soon).unwrap();
     server.run();
     let state = server.state_of_stored(&model[&eve].after);
     let (event, resident) = (model[&join].event.clone(), ruma::owned_server_name!("rogue"));
@@ -43,6 +43,7 @@ fn a_made_up_join() -> (Server, Model, OwnedEventId) {
     let merges = model.order[model.number(&eve)..model.number(&join)].iter();
     server
         .engine
+        .judge()
         .store_outliers(merges.map(|id| model[id].event.clone()).collect(), Demand::Soon)
         .unwrap();
     server.run();
@@ -54,11 +55,38 @@ fn a_made_up_join() -> (Server, Model, OwnedEventId) {
 fn the_state_at_a_made_up_join_is_not_worked_out_from_sealed_history() {
     let (mut server, model, secret) = a_made_up_join();
 
-    server.engine.derive_supplied_states().unwrap();
+    server.engine.told().derive_supplied_states().unwrap();
     server.run();
 
     let state = server.whole(&model, server.engine.status().state.known());
     assert!(state.values().all(|id| *id != secret));
+}
+
+/// No server of the earlier state is asked, so only the events can show that the past is true.
+#[test]
+fn a_true_past_lifts_the_seal_after_any_number_of_changes() {
+    let rule = draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"}));
+    let mut model = Model::new(wade_graph::RoomVersion::V12, 1);
+    model.add(rule);
+    model.add(member(FOUNDER, ADA, "invite"));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let left = leaves(&mut server, &mut model, ADA);
+    (0..20_000).fold(left, |last, _| model.add_after(member(FOUNDER, EVE, "invite"), &[last], &[]));
+    model.add(member(EVE, EVE, "join"));
+    model.add(member(FOUNDER, ADA, "invite"));
+    let join = model.add(member(ADA, ADA, "join"));
+    let earlier = model.order[..model.number(&join)].iter().map(|id| model[id].event.clone());
+    server.engine.judge().store_outliers(earlier.collect(), Demand::Soon).unwrap();
+    server.run();
+
+    let state = server.state_of_stored(&model[&join].before);
+    let (event, resident) = (model[&join].event.clone(), ruma::owned_server_name!("rogue"));
+    server.engine.join(event, resident, Vec::new(), state, crate::Members::Included).unwrap();
+    server.run();
+
+    assert!(server.view().is_joined(ADA.try_into().unwrap()).unwrap());
+    assert_eq!(server.engine.status().sealed_servers().next(), None);
 }
 
 /// `/context` gives a user the state of a row.
@@ -68,7 +96,7 @@ fn the_history_before_a_made_up_join_has_nothing_of_a_sealed_state() {
 
     let events = model.order[model.order.len() - 4..].to_vec();
     let page = crate::History { events, ..model.history() };
-    let outcome = server.engine.backfill(2, &page).unwrap();
+    let outcome = server.engine.history().backfill(2, &page).unwrap();
     server.run();
 
     assert!(outcome.added > 0 || outcome.needs_state.is_some());

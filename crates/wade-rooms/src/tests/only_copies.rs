@@ -52,7 +52,7 @@ fn ask_peers(server: &mut Server, model: &Model, lack: &[OwnedEventId]) {
             server.fetch_all(model);
         }
     }
-    server.engine.stop_awaiting_witnesses();
+    server.engine.told().stop_awaiting_witnesses();
     server.run();
 }
 
@@ -61,7 +61,7 @@ fn find_lacking(server: &mut Server, peer: &str, tip: &OwnedEventId) {
     let view = server.view();
     let event = view.find(tip).unwrap().unwrap();
     if view.seeks_state_on_request(peer.try_into().unwrap(), &event).unwrap() {
-        server.engine.seek_state_before(event.index).unwrap();
+        server.engine.history().seek_state_before(event.index).unwrap();
         server.run();
     }
 }
@@ -217,7 +217,7 @@ fn an_old_message_that_we_hide_on_an_estimate_is_given_to_a_member_that_asks_for
     server.store_outliers(&model, page.clone());
     let page =
         crate::History { events: page, disowned: vec![hidden.clone()], ..Default::default() };
-    server.engine.backfill(1, &page).unwrap();
+    server.engine.history().backfill(1, &page).unwrap();
     server.run();
     assert!(server.view().is_in_graph(model[&hidden].event.hash()).unwrap());
     assert!(!server.serves("hub", &hidden));

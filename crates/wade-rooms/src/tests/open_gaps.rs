@@ -48,9 +48,9 @@ impl Scene {
     }
 
     fn pass(&mut self, seconds: u64) {
-        self.server.engine.show_overdue_messages(self.now).unwrap();
+        self.server.engine.timeline().show_overdue_messages(self.now).unwrap();
         self.now += Duration::from_secs(seconds);
-        self.server.engine.show_overdue_messages(self.now).unwrap();
+        self.server.engine.timeline().show_overdue_messages(self.now).unwrap();
         self.server.run();
     }
 

@@ -80,7 +80,7 @@ fn after_a_rejoin_history_is_in_its_real_order() {
 
     server.store_outliers(&model, model.order.clone());
     for participation in [2, 1] {
-        server.engine.backfill(participation, &model.history()).unwrap();
+        server.engine.history().backfill(participation, &model.history()).unwrap();
         server.run();
     }
 
@@ -99,7 +99,7 @@ fn a_branch_that_turns_up_after_all_other_history_comes_after_the_rooms_creation
     server.resync(&model);
     let scroll_back = |server: &mut Server, model: &Model| {
         server.store_outliers(model, model.order.clone());
-        server.engine.backfill(1, &model.history()).unwrap();
+        server.engine.history().backfill(1, &model.history()).unwrap();
         server.run();
     };
     scroll_back(&mut server, &model);
@@ -264,7 +264,7 @@ fn scrolling_back_goes_on_past_messages_that_were_shown_early_before_a_rejoin() 
     server.resync(&model);
 
     server.store_outliers(&model, model.order.clone());
-    server.engine.backfill(2, &model.history()).unwrap();
+    server.engine.history().backfill(2, &model.history()).unwrap();
     server.run();
 
     let shown = server.shown(Display::Quiet);

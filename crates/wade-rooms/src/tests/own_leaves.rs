@@ -62,7 +62,7 @@ impl Gap {
         while let Some((id, _)) = server.engine.status().boundary_events.get_min() {
             server.supply_state(&model, id);
         }
-        server.engine.stop_awaiting_witnesses();
+        server.engine.told().stop_awaiting_witnesses();
         server.run();
         assert!(!server.engine.status().state.is_partial());
         server.resync(&model);

@@ -31,7 +31,7 @@ fn store(server: &mut Server, model: &Model, ids: &[OwnedEventId]) -> usize {
     let events =
         Vec::from_iter(events.map(|it| precheck.of(it.clone(), Some(PackedPdu::of(it))).unwrap()));
     let packed = events.iter().filter(|it| Prechecked::is_packed(it)).count();
-    let early = server.engine.store_listed(events, Vec::new(), &mut MemberBatch::default());
+    let early = server.engine.judge().store_listed(events, Vec::new(), &mut MemberBatch::default());
     assert!(early.unwrap().is_empty());
     server.run();
     packed

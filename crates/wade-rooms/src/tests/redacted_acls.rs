@@ -52,12 +52,12 @@ fn a_newcomer_that_gets_the_acl_only_stripped_enforces_the_one_before() {
         false => model[id].event.clone(),
     };
     let events = model.oracle.chain(ids().cloned()).iter().map(copy).collect();
-    server.engine.store_outliers(events, Demand::Soon).unwrap();
+    server.engine.judge().store_outliers(events, Demand::Soon).unwrap();
     server.run();
     let listed = StateIds::Whole(ids().map(|id| model[id].event.hash()).collect());
     let empty = wade_graph::State::EMPTY;
     let edits = server.view().edits_towards(empty, &listed).unwrap().unwrap();
-    let state = server.engine.edit_state(empty, edits).unwrap();
+    let state = server.engine.base.edit_state(empty, edits).unwrap();
     let (event, hub) = (model[&join].event.clone(), server_name!("hub").to_owned());
 
     server.engine.join(event, hub, Vec::new(), state, crate::Members::Included).unwrap();

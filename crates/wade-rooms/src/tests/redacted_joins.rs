@@ -42,7 +42,7 @@ fn a_stripped_restricted_join_counts_only_once_a_witness_other_than_its_own_serv
     let listed = BTreeSet::from([model[&join].event.hash()]);
 
     for (witness, is_enough) in [("far", false), ("hub", true)] {
-        server.engine.hear_on_levels(&listed, witness.try_into().unwrap()).unwrap();
+        server.engine.judge().hear_on_levels(&listed, witness.try_into().unwrap()).unwrap();
         server.run();
         assert_eq!([counts(&server, &join), counts(&server, &said)], [is_enough; 2], "{witness}");
     }

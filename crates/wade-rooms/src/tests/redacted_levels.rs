@@ -216,14 +216,15 @@ fn a_change_that_turns_on_a_stripped_field_counts_once_another_witnesses_state_h
         let listed = listed.collect();
 
         for (witness, is_heard) in [("rogue", false), ("hub", true)] {
-            server.engine.hear_on_levels(&listed, witness.try_into().unwrap()).unwrap();
+            server.engine.judge().hear_on_levels(&listed, witness.try_into().unwrap()).unwrap();
             server.run();
             assert_eq!(counts(&server, &model, &change), is_heard, "{witness}");
         }
 
         server.restart();
-        server.engine.reauthorize_from(crate::LogIndex::start_of(1));
-        server.engine.reassess(&server.view().find(&change).unwrap().unwrap()).unwrap();
+        server.engine.base.reauthorize_from(crate::LogIndex::start_of(1));
+        let stored = server.view().find(&change).unwrap().unwrap();
+        server.engine.judge().reassess(&stored).unwrap();
         server.run();
         server.assert_agrees(&model);
         assert!(server.engine.status().guesses.is_empty());
@@ -242,13 +243,13 @@ fn a_room_can_be_joined_whose_levels_replace_an_odd_value_that_is_redacted() {
     };
 
     let answer = model.order.iter().filter(|id| **id != join).map(copy).collect();
-    server.engine.store_outliers(answer, Demand::Soon).unwrap();
+    server.engine.judge().store_outliers(answer, Demand::Soon).unwrap();
     server.run();
 
     let join = &model[&join].event;
     assert!(join.auth_events().contains(&change));
-    let auth = server.engine.stored_authorizers(join).unwrap();
-    assert_eq!(server.engine.check_cited(join, &auth).unwrap(), Ok(()));
+    let auth = server.engine.judge().stored_authorizers(join).unwrap();
+    assert_eq!(server.engine.judge().check_cited(join, &auth).unwrap(), Ok(()));
 }
 
 /// The first raises a level that a redaction keeps. Nothing is stripped from the second.
@@ -259,7 +260,7 @@ fn no_witness_makes_a_change_count_that_fails_by_what_we_hold() {
             given(FOUNDER, json!({}), RoomVersion::V10, [json!({}), change], [is_redacted; 2]);
         let listed = EventHash::of(&change).into_iter().collect();
 
-        server.engine.hear_on_levels(&listed, "hub".try_into().unwrap()).unwrap();
+        server.engine.judge().hear_on_levels(&listed, "hub".try_into().unwrap()).unwrap();
         server.run();
 
         assert!(!model[&change].accepted && !counts(&server, &model, &change));
@@ -272,7 +273,7 @@ fn a_redacted_change_that_a_witness_has_vouched_for_falls_if_its_intact_copy_is_
     let (mut server, model, [_, change]) =
         given(FOUNDER, json!({}), RoomVersion::V10, fields, [false, true]);
     let listed = EventHash::of(&change).into_iter().collect();
-    server.engine.hear_on_levels(&listed, "hub".try_into().unwrap()).unwrap();
+    server.engine.judge().hear_on_levels(&listed, "hub".try_into().unwrap()).unwrap();
     server.run();
     assert!(counts(&server, &model, &change));
 
@@ -303,7 +304,7 @@ fn only_after_an_absence_and_on_a_third_servers_word_do_levels_count_as_redacted
         server.push(&model, &first);
 
         let listed = EventHash::of(&first).into_iter().collect();
-        server.engine.hear_on_levels(&listed, witness.try_into().unwrap()).unwrap();
+        server.engine.judge().hear_on_levels(&listed, witness.try_into().unwrap()).unwrap();
         server.run();
         server.restart();
         server.push(&model, &second);
@@ -329,7 +330,7 @@ fn back_and_told_of_an_invite_that_the_levels_forbid() -> (Server, Model, OwnedE
 
     let truth = model[&invite].after.values().filter_map(|id| EventHash::of(id));
     let lie = truth.chain(EventHash::of(&invite)).collect();
-    server.engine.hear_on_levels(&lie, "far".try_into().unwrap()).unwrap();
+    server.engine.judge().hear_on_levels(&lie, "far".try_into().unwrap()).unwrap();
     server.run();
     (server, model, invite)
 }
@@ -340,7 +341,7 @@ fn one_witness_does_not_strip_the_levels_against_the_word_of_their_own_server() 
     let (mut server, model, invite) = back_and_told_of_an_invite_that_the_levels_forbid();
 
     let truth = model[&invite].after.values().filter_map(|id| EventHash::of(id));
-    server.engine.hear_on_levels(&truth.collect(), "hub".try_into().unwrap()).unwrap();
+    server.engine.judge().hear_on_levels(&truth.collect(), "hub".try_into().unwrap()).unwrap();
     server.run();
 
     let counts = counts(&server, &model, &invite);
@@ -356,7 +357,7 @@ fn levels_count_as_redacted_on_every_witnesses_word_until_their_own_server_says_
     for (are_redacted, heard) in
         [(true, HeardOnLevels::Witnesses), (false, HeardOnLevels::OwnServer)]
     {
-        server.engine.decide_on_levels(levels, are_redacted, heard).unwrap();
+        server.engine.judge().decide_on_levels(levels, are_redacted, heard).unwrap();
         server.run();
         assert_eq!(counts(&server, &model, &invite), are_redacted);
         server.restart();

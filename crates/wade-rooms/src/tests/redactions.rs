@@ -26,9 +26,9 @@ pub(super) fn redact(model: &mut Model, sender: &str, target: &OwnedEventId) -> 
 }
 
 fn authorize_all_again(server: &mut Server) {
-    server.engine.reauthorize_from(LogIndex::start_of(1));
+    server.engine.base.reauthorize_from(LogIndex::start_of(1));
     server.restart();
-    server.engine.reauthorize_from(LogIndex::start_of(1));
+    server.engine.base.reauthorize_from(LogIndex::start_of(1));
     server.run();
 }
 
@@ -92,6 +92,46 @@ fn a_topics_redaction_that_crosses_its_senders_ban_has_one_outcome_in_either_ord
         assert_eq!(outcomes_for_a_topic(|_| member(FOUNDER, MALLORY, removal)), [false; 2]);
     }
     assert_eq!(outcomes_for_a_topic(|_| member(FOUNDER, BOB, "ban")), [true; 2]);
+}
+
+#[test]
+fn a_topics_redaction_is_void_however_long_the_branch_of_the_ban_that_it_crossed() {
+    for length in [1000, 1100, 2500] {
+        let mut model = room();
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        let target = model.add(topic(FOUNDER, "Lathes"));
+        let redaction = redact(&mut model, MALLORY, &target);
+        [&target, &redaction].into_iter().for_each(|id| server.push(&model, id));
+        let last = (0..length).fold(target.clone(), |last, _| {
+            let next = model.add_after(message(FOUNDER, "On"), &[last], &[]);
+            server.push(&model, &next);
+            next
+        });
+
+        let ban = model.add_after(member(FOUNDER, MALLORY, "ban"), &[last], &[]);
+        server.push(&model, &ban);
+
+        assert!(!is_redacted(&server, &target), "{length}");
+        authorize_all_again(&mut server);
+        assert!(!is_redacted(&server, &target), "{length}");
+    }
+}
+
+#[test]
+fn a_ban_long_after_a_topics_redaction_leaves_it_in_force() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let start = model.order.len();
+    let target = model.add(topic(FOUNDER, "Lathes"));
+    redact(&mut model, MALLORY, &target);
+    (0..120).for_each(|_| chatter(&mut model));
+    model.add(member(FOUNDER, MALLORY, "ban"));
+
+    follow(&mut server, &model, start);
+
+    assert!(is_redacted(&server, &target));
 }
 
 #[test]
@@ -384,7 +424,7 @@ fn power_levels_that_their_sender_had_no_right_to_cost_no_reauthorization() {
         server.engine.receive(event, ruma::server_name!("north"), crate::Arrival::Pushed).unwrap();
         server.engine.advance_while(|| true).unwrap();
         server.engine.commit().unwrap();
-        server.engine.review_redacted_levels().unwrap();
+        server.engine.judge().review_redacted_levels().unwrap();
         assert!(!server.engine.has_work(), "{}", model[id].event.kind());
     }
     assert!(is_redacted(&server, &levels));

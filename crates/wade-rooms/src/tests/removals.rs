@@ -51,7 +51,7 @@ fn a_banned_server_is_owed_the_heads_at_its_ban_and_gets_nothing_later_not_even_
     assert_eq!(due(&server), Some(vec![beside.clone(), ban.clone()]));
     assert!(server.serves("rogue", &beside) && server.serves("rogue", &ban));
     assert!([secret, merge, later].iter().all(|id| !is_given(&server, id)));
-    server.engine.mark_removal_shown(server_name!("rogue"));
+    server.engine.outbox().mark_removal_shown(server_name!("rogue"));
     assert_eq!(due(&server), None);
 }
 
@@ -175,7 +175,7 @@ fn a_server_that_left_is_owed_the_heads_if_it_has_spoken_beside_its_leave_or_ask
         follow(&mut server, &model, start);
         server.merge_any_fork(&mut model);
         if !has_spoken {
-            server.engine.record_contact_from(server_name!("rogue"));
+            server.engine.outbox().record_contact_from(server_name!("rogue"));
             server.run();
         }
 
@@ -292,7 +292,7 @@ fn a_join_through_a_resident_that_has_not_heard_of_a_kick_earns_that_kick_again(
         [model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})))];
     let kick = model.add(member(FOUNDER, MALLORY, "leave"));
     follow(&mut server, &model, start);
-    server.engine.mark_removal_shown(server_name!("rogue"));
+    server.engine.outbox().mark_removal_shown(server_name!("rogue"));
     model.add_after(member(MALLORY, MALLORY, "join"), &fork, &[]);
     follow(&mut server, &model, start);
 
@@ -317,7 +317,7 @@ fn a_server_that_goes_on_beside_its_users_recent_knock_is_shown_its_kick_again()
         let merge = server.merge_any_fork(&mut model).unwrap();
         assert_eq!(due(&server), Some(vec![kick.clone()]), "{text}");
         assert!(!is_given(&server, &merge));
-        server.engine.mark_removal_shown(server_name!("rogue"));
+        server.engine.outbox().mark_removal_shown(server_name!("rogue"));
     }
 }
 
@@ -334,7 +334,7 @@ fn a_newcomer_whom_no_member_answers_turns_to_a_server_that_was_removed_just_bef
         server.resync(&model);
         let secret = server.send(&mut model, message(ADA, "Secret")).unwrap();
 
-        server.engine.turn_to_former_members().unwrap();
+        server.engine.outbox().turn_to_former_members().unwrap();
         server.run();
 
         assert_eq!(server.engine.status().removed.contains(server_name!("far")), is_shown);
@@ -386,7 +386,7 @@ fn a_user_who_has_left_is_not_shown_as_joined_while_we_may_not_sign_another_leav
     const BOB: &str = "@bob:newcomer";
     let (mut server, mut model) = scene();
     let heard = model.heads();
-    server.engine.refute_join(server.engine.status().unconfirmed.unwrap());
+    server.engine.base.refute_join(server.engine.status().unconfirmed.unwrap());
     server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
     let lost = model.add_after(message(ADA, "Lost with a disk"), &heard, &[]);
     server.push(&model, &lost);
@@ -396,7 +396,8 @@ fn a_user_who_has_left_is_not_shown_as_joined_while_we_may_not_sign_another_leav
     server.resync(&model);
 
     assert_eq!([ADA, BOB].map(|it| server.membership(it)), [Membership::Leave, Membership::Join]);
-    server.engine.end_catching_up(server.engine.status().catching_up.unwrap()).unwrap();
+    let catching_up = server.engine.status().catching_up.unwrap();
+    server.engine.outbox().end_catching_up(catching_up).unwrap();
     server.run();
     assert_eq!(
         (server.membership(ADA), server.engine.status().local_members),

@@ -55,7 +55,7 @@ fn the_first_event_after_a_start_does_not_read_those_since_a_gap_one_by_one() {
     let (_folder, store, reads) = counted_store();
     let mut model = Model::new(RoomVersion::V12, 1);
     let Server { engine, .. } = Server::founding(&store, "watcher", &model);
-    let cache = ReadCache { tuning: &RARE_FLUSHES, ..engine.cache().clone() };
+    let cache = ReadCache { tuning: &RARE_FLUSHES, ..engine.base.cache().clone() };
     let mut server = Server::from(Engine::load(cache, engine.identity().clone()).unwrap());
     model.order.iter().for_each(|id| server.push(&model, id));
 

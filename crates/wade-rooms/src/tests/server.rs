@@ -131,7 +131,7 @@ impl Server {
             self.engine.advance_while(|| true).unwrap();
             self.engine.leave_again(MilliSecondsSinceUnixEpoch(u32::MAX.into())).unwrap();
             self.engine.commit().unwrap();
-            self.merging.extend(self.engine.merges_to_start(much_later()));
+            self.merging.extend(self.engine.heads().merges_to_start(much_later()));
             let is_idle = !self.engine.has_work() && self.merging.is_empty();
             if is_idle || self.urgency == Urgency::OneTurn {
                 return;
@@ -148,15 +148,15 @@ impl Server {
     /// Lets the messages that are waiting do so for `time`.
     pub(super) fn wait_for(&mut self, time: Duration) {
         let now = Instant::now();
-        self.engine.show_overdue_messages(now).unwrap();
-        self.engine.show_overdue_messages(now + time).unwrap();
+        self.engine.timeline().show_overdue_messages(now).unwrap();
+        self.engine.timeline().show_overdue_messages(now + time).unwrap();
         self.run();
     }
 
     /// Every peer has denied the state before each pending event, and no witness can replace a guess.
     pub(super) fn despair_of_states(&mut self) {
         self.give_up_on_missing();
-        let cache = self.engine.cache();
+        let cache = self.engine.base.cache();
         for record in cache.store.pending(cache.number).unwrap() {
             self.engine.set_aside(record.event.id()).unwrap();
         }
@@ -175,7 +175,7 @@ impl Server {
         let has_time = std::cell::Cell::new(true);
         self.engine.reauthorize_while(|| has_time.take()).unwrap();
         if let Some(merge) = self.merging.pop() {
-            let resolution = merge.work_out(self.engine.cache()).unwrap();
+            let resolution = merge.work_out(self.engine.base.cache()).unwrap();
             self.engine.merged(&merge, resolution).unwrap();
             self.merges_worked_out += 1;
         }
@@ -198,7 +198,7 @@ impl Server {
             if trust == Trust::Vouched {
                 let dispute = (found.undecided_since.map(crate::Dispute::Since))
                     .or(found.has_rejected.then_some(crate::Dispute::Unusable));
-                self.engine.note_dispute(
+                self.engine.told().note_dispute(
                     supplied_at.index,
                     ruma::server_name!("witness"),
                     dispute,
@@ -209,16 +209,19 @@ impl Server {
                         .collect(),
                 );
             }
-            let new = self.engine.edit_state(found.ours, found.edits).unwrap();
+            let new = self.engine.base.edit_state(found.ours, found.edits).unwrap();
             assert!(
-                self.engine.replace_supplied_state(supplied_at.index, found.ours, new).unwrap()
+                self.engine
+                    .judge()
+                    .replace_supplied_state(supplied_at.index, found.ours, new)
+                    .unwrap()
             );
             self.run();
         }
     }
 
     pub(super) fn restart(&mut self) {
-        let cache = ReadCache { caches: Arc::default(), ..self.engine.cache().clone() };
+        let cache = ReadCache { caches: Arc::default(), ..self.engine.base.cache().clone() };
         self.engine = Engine::load(cache, self.engine.identity().clone()).unwrap();
         self.merging.clear();
         self.run();
@@ -304,7 +307,7 @@ impl Server {
     /// A witness answers our question about the state before `id`.
     fn answer_for_state(&mut self, model: &Model, id: &EventId) {
         let state = self.make_state(model, &model[id].before);
-        match self.engine.hear_state(id, state, ruma::server_name!("hub"), true).unwrap() {
+        match self.engine.told().hear_state(id, state, ruma::server_name!("hub"), true).unwrap() {
             true => self.supply_state(model, id),
             false => self.run(),
         }
@@ -321,7 +324,7 @@ impl Server {
 
     /// Nobody serves what is missing now, nor anything that it leads to.
     pub(super) fn give_up_on_missing(&mut self) {
-        let is_new = |engine: &Engine, id: &&OwnedEventId| !engine.is_lost(id);
+        let is_new = |engine: &Engine, id: &&OwnedEventId| !engine.base.is_lost(id);
         while let missing = self.engine.status().missing
             && let lost @ [_, ..] =
                 &Vec::from_iter(missing.keys().filter(|id| is_new(&self.engine, id)).cloned())[..]
@@ -334,7 +337,7 @@ impl Server {
     /// Has the engine believe `state`, whatever it is.
     pub(super) fn supply_state_as(&mut self, model: &Model, id: &EventId, state: &WholeState) {
         let state = self.make_state(model, state);
-        self.engine.supply_state(id, state, ruma::server_name!("hub")).unwrap();
+        self.engine.told().supply_state(id, state, ruma::server_name!("hub")).unwrap();
         self.run();
     }
 
@@ -348,7 +351,7 @@ impl Server {
     ) -> bool {
         let (told, teller) = (self.make_state(model, state), source.try_into().unwrap());
         let vouches = self.view().is_present_witness(teller).unwrap();
-        let may_be_taken = self.engine.hear_state(id, told, teller, vouches).unwrap();
+        let may_be_taken = self.engine.told().hear_state(id, told, teller, vouches).unwrap();
         self.run();
         may_be_taken && self.has_taken_state(model, id, state, source)
     }
@@ -381,9 +384,9 @@ impl Server {
         let Some(edits) = view.edits_to_believe(&event, told, Some(source)).unwrap() else {
             return false;
         };
-        let state = self.engine.edit_state(told, edits).unwrap();
+        let state = self.engine.base.edit_state(told, edits).unwrap();
         let told = view.is_word_of_a_witness(&event, told, Some(source)).unwrap().then_some(told);
-        self.engine.supply_believed(id, state, told, source).unwrap();
+        self.engine.told().supply_believed(id, state, told, source).unwrap();
         self.run();
         true
     }
@@ -391,7 +394,7 @@ impl Server {
     /// Fetches every missing event and supplies the state at every boundary event.
     pub(super) fn resync(&mut self, model: &Model) {
         self.resync_on_one_peers_word(model);
-        self.engine.stop_awaiting_witnesses();
+        self.engine.told().stop_awaiting_witnesses();
         self.run();
     }
 
@@ -438,7 +441,11 @@ impl Server {
         chain.sort();
         let events = chain.iter().map(|id| model[id].event.clone()).collect();
         assert!(
-            self.engine.store_outliers(events, crate::engine::Demand::Soon).unwrap().is_empty()
+            self.engine
+                .judge()
+                .store_outliers(events, crate::engine::Demand::Soon)
+                .unwrap()
+                .is_empty()
         );
         self.run();
     }
@@ -453,11 +460,15 @@ impl Server {
         let reference = self.engine.status().reference_state;
         let edits =
             self.view().edits_towards(reference, &StateIds::Whole(hashes)).unwrap().unwrap();
-        self.engine.edit_state(reference, edits).unwrap()
+        self.engine.base.edit_state(reference, edits).unwrap()
     }
 
     pub(super) fn view(&self) -> View {
-        View::new(Arc::new(self.engine.cache().clone()), self.engine.status(), Default::default())
+        View::new(
+            Arc::new(self.engine.base.cache().clone()),
+            self.engine.status(),
+            Default::default(),
+        )
     }
 
     /// The tips that would be pushed to a plain `server`, oldest first.
@@ -485,7 +496,7 @@ impl Server {
 
     /// What the clients of our `user` are told.
     pub(super) fn membership(&self, user: &str) -> Membership {
-        let cache = self.engine.cache();
+        let cache = self.engine.base.cache();
         cache.store.membership(user.try_into().unwrap(), &cache.id).unwrap().unwrap().membership
     }
 

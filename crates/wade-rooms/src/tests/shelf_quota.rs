@@ -21,7 +21,7 @@ fn push_and_bridge(server: &mut Server, model: &mut Model) -> (OwnedEventId, Vec
         Vec::from_iter((0..125).map(|_| model.add(message(MALLORY, &"x".repeat(BYTES)))));
     chain.retain(|id| server.offer(model[id].event.clone(), Arrival::Pushed).is_ok());
     chain.pop().inspect(|bridge| server.supply_state(model, bridge));
-    (0..8).for_each(|_| server.engine.review_waiting().unwrap());
+    (0..8).for_each(|_| server.engine.told().review_waiting().unwrap());
     server.run();
     (withheld, chain)
 }
@@ -53,7 +53,7 @@ fn a_backlog_of_few_but_large_events_gives_its_senders_quota_back() {
     backlog.iter().for_each(|id| server.push(&model, id));
     server.supply_state(&model, &backlog[5]);
 
-    (0..2).for_each(|_| server.engine.review_waiting().unwrap());
+    (0..2).for_each(|_| server.engine.told().review_waiting().unwrap());
     server.run();
 
     assert_eq!(server.engine.status().pending, 1, "only the first is still being asked about");

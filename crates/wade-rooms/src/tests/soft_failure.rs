@@ -298,7 +298,7 @@ fn under_partial_state_what_evades_a_ban_is_withdrawn_until_the_ban_loses() {
     follow(&mut server, &model, start);
 
     server.resync(&model);
-    server.engine.reauthorize_from(crate::LogIndex::start_of(1));
+    server.engine.base.reauthorize_from(crate::LogIndex::start_of(1));
     server.run();
 
     let shown = server.shown(Display::Quiet);

@@ -151,7 +151,7 @@ fn a_stale_state_undoes_no_ban_though_nobody_contradicts_it() {
         let banned = scene.model.current();
         assert!(scene.state() == banned, "{version:?}");
 
-        scene.server.engine.reauthorize_from(crate::LogIndex::start_of(1));
+        scene.server.engine.base.reauthorize_from(crate::LogIndex::start_of(1));
         scene.server.run();
         scene.server.restart();
         scene.server.merge_any_fork(&mut scene.model);

@@ -70,13 +70,17 @@ fn a_message_does_not_pass_its_parent_which_has_only_just_begun_to_wait_for_a_st
     let second = model.add_after(message(FOUNDER, "second"), &[first.clone(), slow.clone()], &[]);
     let other = model.add_after(message(MALLORY, "other"), &[slow], &[]);
     [&second, &other].into_iter().for_each(|id| server.push(&model, id));
-    server.engine.show_overdue_messages(start).unwrap();
+    server.engine.timeline().show_overdue_messages(start).unwrap();
     server.push(&model, &first);
     server.lacks_key_for(&model, &keyless, KeySearch::UnderWay);
     server.run();
 
     for millis in [1000, 1600, 5000] {
-        server.engine.show_overdue_messages(start + Duration::from_millis(millis)).unwrap();
+        server
+            .engine
+            .timeline()
+            .show_overdue_messages(start + Duration::from_millis(millis))
+            .unwrap();
         server.run();
     }
 
@@ -112,7 +116,7 @@ fn nothing_is_passed_while_the_room_is_behind_unless_that_never_ends() {
     let (mut server, mut model) = in_a_conversation();
     let [_, first, second] = said(&mut model, [FOUNDER, FOUNDER, MALLORY]);
     [&first, &second].into_iter().for_each(|id| server.push(&model, id));
-    server.engine.pass_nothing_before(Some(Instant::now() + 2 * Lag::LONGEST_WAIT));
+    server.engine.timeline().pass_nothing_before(Some(Instant::now() + 2 * Lag::LONGEST_WAIT));
 
     server.wait_for(Lag::LONGEST_WAIT);
     assert!(!server.shown(Display::Live).contains(&first));
@@ -128,7 +132,11 @@ fn a_gap_that_is_closing_is_given_a_little_longer() {
     let start = Instant::now();
     let mut last_shown = |arriving: &[OwnedEventId], millis| {
         arriving.iter().for_each(|id| server.push(&model, id));
-        server.engine.show_overdue_messages(start + Duration::from_millis(millis)).unwrap();
+        server
+            .engine
+            .timeline()
+            .show_overdue_messages(start + Duration::from_millis(millis))
+            .unwrap();
         server.run();
         server.shown(Display::Live).pop().unwrap()
     };
@@ -144,7 +152,7 @@ fn after_a_slow_join_the_first_messages_wait_less() {
     let [_, first, second] = said(&mut model, [FOUNDER, FOUNDER, MALLORY]);
     [&first, &second].into_iter().for_each(|id| server.push(&model, id));
 
-    server.engine.hurry_first_messages(Instant::now() - Duration::from_secs(2));
+    server.engine.timeline().hurry_first_messages(Instant::now() - Duration::from_secs(2));
     server.wait_for(Duration::from_millis(300));
 
     assert!(server.shown(Display::Live).ends_with(&[first, second]));
@@ -153,7 +161,7 @@ fn after_a_slow_join_the_first_messages_wait_less() {
 #[test]
 fn once_the_newcomer_has_read_some_news_its_messages_wait_as_long_as_any() {
     let (mut server, mut model) = in_a_conversation();
-    server.engine.hurry_first_messages(Instant::now() - Duration::from_secs(2));
+    server.engine.timeline().hurry_first_messages(Instant::now() - Duration::from_secs(2));
     let said = said(&mut model, [MALLORY, FOUNDER, FOUNDER, MALLORY]);
     [0, 2, 3].into_iter().for_each(|nth| server.push(&model, &said[nth]));
 

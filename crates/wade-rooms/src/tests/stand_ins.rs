@@ -35,7 +35,7 @@ fn an_event_that_is_stored_with_a_stand_in_is_read_back_as_it_was_signed() {
         let keyless = &model[&keyless].event;
         let slot = keyless.slot().unwrap();
         let listed = Listed { hash: keyless.hash(), slot, membership: None };
-        server.engine.go_on_without(vec![(listed, Credence::Witnessed)]);
+        server.engine.judge().go_on_without(vec![(listed, Credence::Witnessed)]);
         let id = model.add(topic(FOUNDER, "After"));
         let intact = model[&id].event.clone();
         let redacted = redacted_copy(version, &intact);
@@ -66,7 +66,10 @@ fn with_an_admin(version: RoomVersion) -> (Model, Server) {
 fn go_on_without(server: &mut Server, model: &Model, id: &OwnedEventId, credence: Credence) {
     let event = &model[id].event;
     let (slot, membership) = (event.slot().unwrap(), event.membership());
-    server.engine.go_on_without(vec![(Listed { hash: event.hash(), slot, membership }, credence)]);
+    server
+        .engine
+        .judge()
+        .go_on_without(vec![(Listed { hash: event.hash(), slot, membership }, credence)]);
 }
 
 /// The later of each pair has the earlier time, so only its auth events put it last.
@@ -264,6 +267,7 @@ fn every_change_falls_with_the_forgery_that_it_cites_though_the_list_of_stand_in
     let (hash, slot) = (model[&forged[0]].event.hash(), model[&forged[0]].event.slot().unwrap());
     server
         .engine
+        .judge()
         .go_on_without(vec![(Listed { hash, slot, membership: None }, Credence::Witnessed)]);
     for tool in ["awl", "file", "lathe", "saw"] {
         last = vec![model.add_after(
@@ -295,6 +299,7 @@ fn a_change_that_our_levels_allow_may_cite_an_unreachable_moderators_if_no_witne
 
     server
         .engine
+        .judge()
         .go_on_without(vec![(Listed { hash, slot, membership: None }, Credence::Plausible)]);
     server.push(&model, &change);
 

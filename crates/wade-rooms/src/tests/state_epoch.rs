@@ -43,7 +43,7 @@ fn a_state_that_goes_without_an_event_for_want_of_its_key_is_never_kept() {
 
     for _ in 0..2 {
         let events = vec![(listed, Credence::None)];
-        assert!(ends_the_epoch(&mut server, |server| server.engine.go_on_without(events)));
+        assert!(ends_the_epoch(&mut server, |server| server.engine.judge().go_on_without(events)));
     }
 }
 

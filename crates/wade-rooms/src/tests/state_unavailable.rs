@@ -117,10 +117,10 @@ fn the_state_before_it_is_worked_out_from_a_short_history() {
     follow(&mut server, &model, start);
     assert!(server.engine.status().boundary_events.contains_key(&boundary_event));
 
-    while let lacking @ [_, ..] = &server.engine.history_to_fetch().unwrap().unwrap()[..] {
+    while let lacking @ [_, ..] = &server.engine.told().history_to_fetch().unwrap().unwrap()[..] {
         server.store_outliers(&model, lacking.to_vec());
     }
-    server.engine.derive_supplied_states().unwrap();
+    server.engine.told().derive_supplied_states().unwrap();
     server.run();
 
     assert!(server.engine.status().unchecked.is_empty());

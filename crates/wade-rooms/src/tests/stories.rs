@@ -471,7 +471,7 @@ fn history_missed_between_two_participations_lands_between_them() {
 
     server.store_outliers(&story.model, story.model.order.clone());
     for participation in [2, 1] {
-        server.engine.backfill(participation, &story.model.history()).unwrap();
+        server.engine.history().backfill(participation, &story.model.history()).unwrap();
         server.run();
         assert!(server.view().gap(participation).unwrap().is_none());
     }

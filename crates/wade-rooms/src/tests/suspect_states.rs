@@ -35,7 +35,7 @@ fn a_lie_that_has_lost(memberships: &[(&str, &str)]) -> (Server, Model, OwnedEve
     let status = server.engine.status();
     assert_eq!(server.whole(&model, status.state.known()), model.current());
     assert!(status.suspects.is_empty());
-    server.engine.end_check(status.unchecked.keys().copied().collect(), &status.suspects);
+    server.engine.told().end_check(status.unchecked.keys().copied().collect(), &status.suspects);
     server.run();
     server.restart();
     (server, model, old)
@@ -107,10 +107,10 @@ fn a_state_stays_unchecked_until_a_check_has_known_it_as_suspect_and_is_suspecte
     let status = server.engine.status();
     let checked = Vec::from_iter(status.unchecked.keys().copied());
 
-    server.engine.end_check(checked.clone(), &earlier.suspects);
+    server.engine.told().end_check(checked.clone(), &earlier.suspects);
     assert_is_compared_alone(&server, &old);
 
-    server.engine.end_check(checked, &status.suspects);
+    server.engine.told().end_check(checked, &status.suspects);
     server.push(&model, &second);
     assert_eq!(unchecked(&server), BTreeSet::new());
 }

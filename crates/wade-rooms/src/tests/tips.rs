@@ -16,7 +16,7 @@ use crate::{Display, engine::Demand};
 
 /// A message that lacks an auth event is offered only once that seems lost.
 fn offered_when_overdue(server: &mut Server) -> Vec<ruma::OwnedEventId> {
-    (0..2).for_each(|_| server.engine.review_waiting().unwrap());
+    (0..2).for_each(|_| server.engine.told().review_waiting().unwrap());
     server.tips_for("hub")
 }
 
@@ -59,7 +59,7 @@ fn a_message_whose_auth_event_is_lost_goes_whole_to_those_who_were_there_and_nev
         server.push(&model, &survivor);
         server.restart();
         assert!(!is_given(&server, "hub", &survivor), "its auth event may only be late");
-        (0..2).for_each(|_| server.engine.review_waiting().unwrap());
+        (0..2).for_each(|_| server.engine.told().review_waiting().unwrap());
 
         assert_eq!(server.tips_for("hub"), slice::from_ref(&survivor));
         assert!(server.serves("hub", &survivor) && !server.serves("late", &survivor));
@@ -282,7 +282,11 @@ fn a_parent_of_our_join_that_came_before_its_key_is_no_longer_missing_once_it_is
     let mut server = Server::new(&store, "newcomer", &model);
     let (version, proven) = (model.oracle.version, model[&parent].event.clone());
     server.store_outliers(&model, proven.authorizers(version));
-    server.engine.store_outliers(vec![unproven_copy(version, &proven)], Demand::Soon).unwrap();
+    server
+        .engine
+        .judge()
+        .store_outliers(vec![unproven_copy(version, &proven)], Demand::Soon)
+        .unwrap();
     server.join(&model, &join);
     assert!(server.engine.status().missing.contains_key(&parent));
 
@@ -403,7 +407,7 @@ fn a_join_that_is_made_again_may_be_pushed_to_us_before_the_resident_has_answere
     let mut model = room();
     let mut server = ada_joins(&mut model);
     let first = server.engine.status().unconfirmed.unwrap();
-    server.engine.refute_join(first);
+    server.engine.base.refute_join(first);
     let again = model.add(member(ADA, ADA, "join"));
 
     server.push(&model, &again);
@@ -501,9 +505,9 @@ fn a_change_that_only_a_lost_resident_had_is_a_tip_though_the_room_is_large() {
     let change = model.add(super::model::topic(MALLORY, "Knitting"));
     let mut server = ada_joins(&mut model);
     let filler = (0..2100).map(|_| model.sign_after(message(FOUNDER, "Old"), &fork, &[]));
-    server.engine.store_outliers(filler.collect(), crate::engine::Demand::Seldom).unwrap();
+    server.engine.judge().store_outliers(filler.collect(), crate::engine::Demand::Seldom).unwrap();
     let join = model.add_after(member(ADA, ADA, "join"), &fork, &[]);
-    server.engine.refute_join(server.engine.status().unconfirmed.unwrap());
+    server.engine.base.refute_join(server.engine.status().unconfirmed.unwrap());
 
     server.join(&model, &join);
     server.resync(&model);

@@ -1,10 +1,14 @@
 //! Commits that fail, and are on the disk all the same.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
+use futures_util::future::join_all;
 use ruma::{UserId, room_id, server_name};
 use wade_graph::{Draft, Membership, RoomVersion};
 use wade_store::{Database, Error, Result, Sqlite, Store, Transaction, Value};
@@ -49,6 +53,30 @@ async fn server() -> (Rooms, Store, Arc<AtomicBool>) {
     let store = Store::new(disk).unwrap();
     let rooms = Rooms::open(store.clone(), identity(server_name!("hub")).into()).await.unwrap();
     (rooms, store, fails_next)
+}
+
+#[tokio::test]
+async fn equal_rooms_that_are_created_at_once_each_run_once_though_a_commit_fails() {
+    let (rooms, store, fails_next) = server().await;
+    let founder = UserId::parse(FOUNDER).unwrap();
+    let join = Draft::membership(&founder, &founder, Membership::Join, Default::default());
+    let create =
+        |_| rooms.create(RoomVersion::V12, founder.clone(), Default::default(), vec![join.clone()]);
+    fails_next.store(true, Relaxed);
+    let created = Vec::from_iter(join_all((0..40).map(create)).await.into_iter().flatten());
+    assert!((1..40).contains(&created.len()));
+
+    let on_disk = store.rooms().unwrap();
+    assert_eq!(BTreeSet::from_iter(on_disk.iter().map(|room| &room.id)).len(), 40);
+    for record in on_disk {
+        assert_eq!(rooms.get(&record.id).unwrap().number(), record.number);
+    }
+    for room in created {
+        room.send(message(FOUNDER, "Hello"), None).await.unwrap();
+        for running in [rooms.get(room.id()), rooms.numbered(room.number())] {
+            assert_eq!(running.unwrap().status().position, room.status().position);
+        }
+    }
 }
 
 #[tokio::test]

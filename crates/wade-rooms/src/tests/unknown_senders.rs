@@ -111,7 +111,7 @@ impl Story {
         assert!(server.engine.status().state.is_partial());
         let old = server.view().meta(at).unwrap().supplied_state.unwrap();
         let new = server.make_state(model, &model[join].before);
-        assert!(server.engine.replace_supplied_state(at, old, new).unwrap());
+        assert!(server.engine.judge().replace_supplied_state(at, old, new).unwrap());
     }
 
     /// Fills every gap, in pages of one generation.
@@ -122,7 +122,8 @@ impl Story {
                 server.store_outliers(model, gap.frontier.clone());
                 let (events, disowned) = (gap.frontier, disowned.clone());
                 let mut page = History { events, disowned, ..History::default() };
-                while let Some((id, why)) = server.engine.backfill(stay, &page).unwrap().needs_state
+                while let Some((id, why)) =
+                    server.engine.history().backfill(stay, &page).unwrap().needs_state
                 {
                     assert_eq!(why, Stop::Verdict);
                     let state = server.make_state(model, &model[&id].before);

@@ -143,11 +143,15 @@ fn an_auth_event_that_was_unproven_is_checked_once_its_key_has_come_and_the_flag
     let mut server = Server::new(&store, "newcomer", &model);
     let (version, proven) = (model.oracle.version, model[&levels[0]].event.clone());
     server.store_outliers(&model, proven.authorizers(version));
-    server.engine.store_outliers(vec![unproven_copy(version, &proven)], Demand::Soon).unwrap();
+    server
+        .engine
+        .judge()
+        .store_outliers(vec![unproven_copy(version, &proven)], Demand::Soon)
+        .unwrap();
     // The helpers would bring the proven copy with the topic's auth chain.
     let others = model.order.iter().filter(|id| **id != levels[0] && **id != join);
     let others = others.map(|id| model[id].event.clone()).collect();
-    server.engine.store_outliers(others, Demand::Soon).unwrap();
+    server.engine.judge().store_outliers(others, Demand::Soon).unwrap();
     server.run();
     let unproven = server.view().find(&levels[0]).unwrap().unwrap().index;
     let state = server.state_of_stored(&model[&join].before);

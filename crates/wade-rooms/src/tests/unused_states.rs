@@ -35,7 +35,7 @@ pub(super) fn a_join_beside_branches_in(
     chatter(&mut model);
     let mut server = ada_joins(&mut model);
     server.resync(&model);
-    server.engine.status().unchecked.keys().for_each(|&it| server.engine.mark_checked(it));
+    server.engine.status().unchecked.keys().for_each(|&it| server.engine.told().mark_checked(it));
     model.order.extend(branches);
     (server, model, heads)
 }

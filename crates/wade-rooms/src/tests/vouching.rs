@@ -243,7 +243,7 @@ fn a_second_join_vouches_through_what_came_as_news_after_the_first() {
         for scrolls in [scrolls_first, true] {
             if scrolls {
                 server.store_outliers(&model, model.order.clone());
-                server.engine.backfill(2, &model.history()).unwrap();
+                server.engine.history().backfill(2, &model.history()).unwrap();
                 server.run();
             }
             server.resync(&model);
@@ -290,7 +290,7 @@ fn there_is_no_number_of_backdated_messages_that_gets_one_shown() {
     server.resync(&model);
 
     server.store_outliers(&model, history.events.clone());
-    server.engine.backfill(1, &history).unwrap();
+    server.engine.history().backfill(1, &history).unwrap();
     server.run();
 
     assert_eq!(count_shown(&server, &side), 0);

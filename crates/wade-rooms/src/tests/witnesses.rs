@@ -247,10 +247,10 @@ fn a_short_history_takes_out_what_only_the_resident_has_and_no_witness_can_put_i
     server.fetch_all(&model);
     server.supply_state_as(&model, &parent, &lie);
 
-    while let lacking @ [_, ..] = &server.engine.history_to_fetch().unwrap().unwrap()[..] {
+    while let lacking @ [_, ..] = &server.engine.told().history_to_fetch().unwrap().unwrap()[..] {
         server.store_outliers(&model, lacking.to_vec());
     }
-    assert_eq!(server.engine.derive_supplied_states().unwrap(), 1);
+    assert_eq!(server.engine.told().derive_supplied_states().unwrap(), 1);
     server.run();
     server.compare(&model, Trust::Vouched, |_| lie.clone());
 
@@ -502,7 +502,7 @@ fn is_seen_after_a_return_through(resident: &str) -> bool {
     server.compare(&model, Trust::Vouched, |id| model[id].before.clone());
 
     let join = server.view().find(&back).unwrap().unwrap().index;
-    server.engine.lift_seals_if_latest(server_name!("hub"), join).unwrap();
+    server.engine.base.lift_seals_if_latest(server_name!("hub"), join).unwrap();
     server.resync(&model);
 
     assert!(server.engine.status().seals.unconfirmed().next().is_none());
@@ -610,7 +610,7 @@ fn every_true_message_of_an_earlier_participation_is_shown_after_a_return_throug
         }
 
         server.store_outliers(&model, model.order.clone());
-        server.engine.derive_supplied_states().unwrap();
+        server.engine.told().derive_supplied_states().unwrap();
         server.resync(&model);
 
         let (mut seen, visible) = (scroll_back(&mut server, &model, rng), seen_by_ada(&server));
@@ -646,11 +646,11 @@ fn an_estimate_for_a_messages_old_row_does_not_overrule_the_state_of_its_new_one
     let truth = full(server.make_state(&model, &model[&said].before));
     let (events, states) = (vec![parent[0].clone(), said.clone()], [(said.clone(), Some(truth))]);
     let history = History { events, states: states.into(), ..History::default() };
-    server.engine.backfill(2, &history).unwrap();
+    server.engine.history().backfill(2, &history).unwrap();
     server.run();
     assert!(seen_by_ada(&server).contains(&said));
 
-    server.engine.reauthorize_from(LogIndex::start_of(2));
+    server.engine.base.reauthorize_from(LogIndex::start_of(2));
     server.run();
 
     assert!(seen_by_ada(&server).contains(&said));
@@ -663,11 +663,32 @@ fn the_state_is_interim_while_it_does_without_an_event_that_a_witness_has_listed
     server.resync(&model);
     let listed = model.add(topic(FOUNDER, "Lathes"));
 
-    server.engine.forgo(vec![model[&listed].event.hash()]);
+    server.engine.told().forgo(vec![model[&listed].event.hash()]);
     server.run();
     assert!(server.engine.status().is_interim());
 
     server.push(&model, &listed);
-    assert!(server.engine.review_forgone().unwrap());
+    assert!(server.engine.told().review_forgone().unwrap());
     assert!(!server.engine.status().is_interim());
+}
+
+#[test]
+fn a_list_that_has_matched_one_state_decides_nothing_about_another_list_or_another_state() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let state_of = |server: &Server| server.view().status().state.full().unwrap();
+    let (view, old) = (server.view(), state_of(&server));
+    let hashes = old.entries(&view, wade_graph::Prefix::ALL).map(|entry| entry.unwrap().hash);
+    let list = std::collections::BTreeSet::from_iter(hashes);
+    let mut other = list.clone();
+    other.pop_first();
+    other.insert(wade_graph::EventHash([7; 32]));
+    let news = model.add(topic(FOUNDER, "Another"));
+    server.push(&model, &news);
+    let (view, new) = (server.view(), state_of(&server));
+
+    let asked = [(old, &other), (old, &list), (old, &list), (old, &other), (new, &list)];
+    let answers = asked.map(|(state, it)| view.is_same(state, &crate::StateIds::Whole(it.clone())));
+    assert_eq!(answers.map(Result::unwrap), [false, true, true, false, false]);
 }

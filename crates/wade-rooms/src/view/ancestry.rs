@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ruma::OwnedEventId;
 use wade_graph::{Event, EventHash, EventIndex, Graph};
-use wade_store::rooms::EventMeta;
+use wade_store::rooms::{EventMeta, LogIndex};
 
 use crate::{
     Link, Result, View,
@@ -32,5 +32,13 @@ impl StoredEvents for &View {
 
     fn read(&mut self, index: EventIndex) -> Result<(Arc<Event>, EventMeta)> {
         Ok((self.event(index)?, self.meta(index)?))
+    }
+
+    fn meta_of(&mut self, index: EventIndex) -> Result<EventMeta> {
+        self.meta(index)
+    }
+
+    fn event_in(&mut self, row: LogIndex) -> Result<Option<EventIndex>> {
+        Ok(self.store().log_row(self.number(), row)?.map(|row| row.event))
     }
 }

@@ -7,7 +7,7 @@
 //! During partial state a provisional ACL may be a banned user's forgery. So the ACL must then allow a
 //! server both as it seems to be and as it was last confirmed.
 
-use std::{ops::Deref, sync::Arc};
+use std::{collections::HashSet, mem, ops::Deref, sync::Arc};
 
 use ruma::{EventId, OwnedServerName, ServerName, UserId, events::StateEventType};
 use serde_json::value::RawValue;
@@ -209,13 +209,33 @@ impl View {
         if let Some(copy) = news.for_member(&self.status.destinations, &self.status.acl, server) {
             return Ok(Some(copy));
         }
-        let (event, basis) = (&news.event, &self.basis_of_news(news)?);
-        let may_read = match self.share(server, event, basis)? {
+        let may_read = self.may_read_news(server, &news.event, &self.basis_of_news(news)?)?;
+        Ok(may_read.then(|| news.copy.clone()))
+    }
+
+    /// [`Self::news_for`] for thousands of `servers`. It keeps those that may read it, if there are any.
+    pub fn news_for_all(
+        &self,
+        servers: &mut HashSet<OwnedServerName>,
+        news: &Outgoing,
+    ) -> Result<Option<Disclosed>> {
+        let (status, basis) = (&self.status, self.basis_of_news(news)?);
+        for server in mem::take(servers) {
+            if news.for_member(&status.destinations, &status.acl, &server).is_some()
+                || self.may_read_news(&server, &news.event, &basis)?
+            {
+                servers.insert(server);
+            }
+        }
+        Ok((!servers.is_empty()).then(|| news.copy.clone()))
+    }
+
+    fn may_read_news(&self, server: &ServerName, event: &Event, basis: &Basis) -> Result<bool> {
+        Ok(match self.share(server, event, basis)? {
             Share::All => true,
             Share::Redacted if event.state_key().is_some() => self.is_open_to(server)?,
             _ => is_about(server, event) && self.acl_allowed(server, basis)?,
-        };
-        Ok(may_read.then(|| news.copy.clone()))
+        })
     }
 
     /// [`Self::news_for`], or else the redacted copy that `server` may have. What follows its removal
@@ -268,6 +288,12 @@ impl View {
             && !self.meta(join.index)?.is_rejected()
             && self.acl_allows(join.sender().server_name())?;
         Ok(may_have.then(|| StateAccess { view: self.clone(), removed: None }))
+    }
+
+    /// For a copy that leaves only under a key, which is given to no server without the right of
+    /// [`Self::state_access_by_join`].
+    pub fn state_access_under_seal(&self) -> StateAccess {
+        StateAccess { view: self.clone(), removed: None }
     }
 
     /// The few events that tell a server what room its user is invited to, or has knocked at.

@@ -14,7 +14,7 @@ use wade_store::{
 
 use crate::{
     LogEntry, Result, View,
-    engine::{Excerpted, excerpted_field},
+    room_fields::{Excerpted, excerpted_field},
 };
 
 /// An event that is about this many rows from the oldest is reached by ordinary backfill.

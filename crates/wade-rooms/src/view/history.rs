@@ -12,10 +12,9 @@ use wade_store::{
 use super::{LogEntry, SynapseScroll, View, visibility::MAX_PROFILE_CHANGES};
 use crate::{
     Gap, Result,
-    engine::{
-        AfterGaps, FIRST_SCREEN_FIELD, OPEN_GAPS_FIELD, STALLED_GAPS_FIELD, Unsettled,
-        may_be_secret_below, unsettled_field,
-    },
+    history_gap::{FIRST_SCREEN_FIELD, Unsettled, unsettled_field},
+    room_fields::{AfterGaps, OPEN_GAPS_FIELD, STALLED_GAPS_FIELD},
+    who_reads::may_be_secret_below,
 };
 
 /// Which rows a user is paging through, and in the order of what moment.
@@ -77,10 +76,29 @@ impl View {
         direction: Direction,
         limit: usize,
     ) -> Result<HistoryPage> {
+        let unmoved = self.rows_within(scroll, &range);
+        let in_log = self.store().log(self.number(), unmoved, direction, Display::Quiet, limit)?;
+        self.history_among(&in_log, scroll, range, direction, limit)
+    }
+
+    /// The rows that are in `range` unless they have been moved.
+    pub fn rows_within(&self, scroll: &Scroll, range: &Range<HistoryIndex>) -> Range<LogIndex> {
+        let first = scroll.rows.start.max(self.status.horizon.shown_from);
+        first.max(range.start.anchor)..scroll.rows.end.min(range.end.anchor)
+    }
+
+    /// [`Self::history`] for one who wants only some of the shown [rows within](Self::rows_within) `range`.
+    /// `in_log` has the first `limit` of those. The rows that were moved there are all given.
+    pub fn history_among(
+        &self,
+        in_log: &[LogRow],
+        scroll: &Scroll,
+        range: Range<HistoryIndex>,
+        direction: Direction,
+        limit: usize,
+    ) -> Result<HistoryPage> {
         let (store, room, as_of) = (self.store(), self.number(), scroll.order.as_of);
         let rows = scroll.rows.start.max(self.status.horizon.shown_from)..scroll.rows.end;
-        let in_log = rows.start.max(range.start.anchor)..rows.end.min(range.end.anchor);
-        let in_log = store.log(room, in_log, direction, Display::Quiet, limit)?;
         let moved_in = store.moved_into(room, range.clone(), rows, as_of, direction, limit)?;
 
         // Each list is complete for its first `limit`, and so is their union.
@@ -97,7 +115,7 @@ impl View {
                 Direction::Backward => range.start..last,
             });
 
-        let moved_out = self.moved_among(&in_log, as_of)?;
+        let moved_out = self.moved_among(in_log, as_of)?;
         let mut shown = Vec::new();
         for (index, row) in nearest {
             let row = match row {

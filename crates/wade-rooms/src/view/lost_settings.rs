@@ -7,11 +7,11 @@
 use std::{collections::HashSet, ops::Range, sync::Arc};
 
 use ruma::{OwnedEventId, OwnedServerName, api::Direction::Backward, events::StateEventType};
-use wade_graph::{Event, Graph, HistoryVisibility, Membership, Prefix, RoomState, Slot};
+use wade_graph::{Event, Graph, HistoryVisibility, Membership, Prefix, Slot};
 use wade_store::rooms::{Display, LogIndex};
 
 use super::{StateIds, visibility::MAX_PROFILE_CHANGES};
-use crate::{MAX_MODERATORS, Result, View, engine::shows_no_stay};
+use crate::{MAX_MODERATORS, Result, View, who_reads::shows_no_stay};
 
 /// So many event IDs take about as many bytes as a page of history.
 const CHEAP_LISTS: usize = 2000;
@@ -170,10 +170,5 @@ impl View {
             return Ok(0..0);
         }
         Ok(first.map_or(0, |it| it.depth())..u64::MAX)
-    }
-
-    pub(super) fn state_at_start_of(&self, participation: u32) -> Result<Option<RoomState>> {
-        let first = self.store().log_row(self.number(), LogIndex::start_of(participation))?;
-        Ok(first.map(|row| self.meta(row.event)).transpose()?.and_then(|it| it.state_before()))
     }
 }

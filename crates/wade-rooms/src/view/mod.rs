@@ -13,10 +13,12 @@ mod join_state;
 mod latest_rows;
 mod lost_settings;
 mod made_up;
+mod our_join;
 mod policy;
 pub(crate) mod precheck;
 mod present;
 mod readers;
+mod redacting_bans;
 mod redaction;
 mod removal;
 mod signers;
@@ -60,7 +62,7 @@ pub use self::{
     },
 };
 use crate::{
-    CatchingUp, CaughtUp, Error, Gap, Result, Status, cache::ReadCache, engine::gap_field,
+    CatchingUp, CaughtUp, Error, Gap, Result, Status, cache::ReadCache, history_gap::gap_field,
 };
 
 /// More events than this would push each other out of the cache before they were used.
@@ -199,10 +201,24 @@ impl View {
         display: Display,
         limit: usize,
     ) -> Result<Vec<LogEntry>> {
+        self.entries(&self.shown_rows(range, direction, display, limit)?)
+    }
+
+    /// [`Self::log`] without the events.
+    pub fn shown_rows(
+        &self,
+        range: Range<LogIndex>,
+        direction: Direction,
+        display: Display,
+        limit: usize,
+    ) -> Result<Vec<LogRow>> {
         let range = range.start.max(self.status.horizon.shown_from)..range.end;
-        let rows = self.cache.store.log(self.cache.number, range, direction, display, limit)?;
+        Ok(self.cache.store.log(self.cache.number, range, direction, display, limit)?)
+    }
+
+    pub fn entries(&self, rows: &[LogRow]) -> Result<Vec<LogEntry>> {
         self.preload(rows.iter().map(|row| row.event))?;
-        rows.into_iter().map(|row| self.entry(row)).collect()
+        rows.iter().map(|&row| self.entry(row)).collect()
     }
 
     /// Reads a few events together, so that asking for them one by one costs no further query.

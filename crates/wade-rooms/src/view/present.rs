@@ -1,4 +1,4 @@
-//! Both ends of [showing the present](crate::engine::receive::ahead) before a gap is filled: what a
+//! Both ends of [showing the present](crate::engine::timeline::ahead) before a gap is filled: what a
 //! witness gives a server that is behind, and what that means for its bridges and receipts.
 
 use std::{collections::BTreeMap, ops::Range};
@@ -7,7 +7,7 @@ use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, ServerName, api::Direction}
 use wade_graph::{Change, Event, EventIndex, Graph, Membership, Prefix, RoomState, State};
 use wade_store::rooms::{Display, EventMeta, LogIndex, LogRow};
 
-use crate::{Disclosed, LogEntry, ReportedRemoval, Result, View, engine::READINGS_FIELD};
+use crate::{Disclosed, LogEntry, ReportedRemoval, Result, View, room_fields::READINGS_FIELD};
 
 const SCREEN: usize = 20;
 /// A reader that has fallen further behind skips to the newest.

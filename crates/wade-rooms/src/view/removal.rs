@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::HashMap};
 use ruma::{OwnedServerName, ServerName};
 use wade_graph::{EventIndex, Graph, Membership, Prefix};
 
-use crate::{Removal, Result, Status, View, engine::has_left_by_itself};
+use crate::{Removal, Result, Status, View, removal::has_left_by_itself};
 
 /// How far back the end of a user's last stay is sought.
 const MAX_STEPS_OUTSIDE: usize = 8;

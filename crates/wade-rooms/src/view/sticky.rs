@@ -5,7 +5,7 @@ use wade_graph::{Event, EventIndex};
 
 use crate::{
     LogEntry, Mark, Result, View,
-    engine::entry_index_field,
+    room_fields::entry_index_field,
     sticky::{Stickiness, StickyEvents},
 };
 

@@ -4,7 +4,6 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use ruma::{OwnedEventId, events::StateEventType};
 use wade_graph::{Event, EventIndex, Graph, Slot, State};
-use wade_store::rooms::LogIndex;
 
 use crate::{Lacking, Result, StateIds, View};
 
@@ -31,12 +30,6 @@ impl View {
     pub fn names_unlisted(&self, state: &StateIds) -> Result<bool> {
         let unlisted = self.hashes(self.status.unproven.unlisted().iter().copied())?;
         Ok(unlisted.iter().any(|hash| state.named().contains(hash)))
-    }
-
-    /// The event with which the present participation began.
-    pub fn latest_join(&self) -> Result<Option<EventIndex>> {
-        let start = LogIndex::start_of(self.status.log_end.participation());
-        Ok(self.cache.store.log_row(self.cache.number, start)?.map(|row| row.event))
     }
 
     /// The unproven events in other servers' names on which our latest join rests.

@@ -7,7 +7,7 @@ use ruma::{OwnedEventId, ServerName, UserId, events::StateEventType};
 use wade_graph::{Entry, Event, Graph, HistoryVisibility, Membership, Prefix, RoomState, Slot};
 use wade_store::rooms::{LogIndex, Mark, MembershipRecord};
 
-use crate::{Result, View, engine::is_dummy, seal::Seal};
+use crate::{Result, View, is_dummy, seal::Seal};
 
 /// How many changes of a user's profile are followed back to find their join.
 pub(super) const MAX_PROFILE_CHANGES: usize = 16;

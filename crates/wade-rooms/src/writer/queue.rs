@@ -21,8 +21,12 @@ use crate::{Error, Result, engine::Engine};
 const QUEUE_LIMIT: usize = 256;
 
 /// A commit, and the syncs that it wakes, cost several times as much as an event. So a busy room
-/// takes small transactions this often, which is nine at a time at 300 a second (journal/gossip.md).
+/// takes small transactions no more often than this (journal/gossip.md).
 const BATCH_INTERVAL: Duration = Duration::from_millis(30);
+/// A batch stays open for up to this long while they keep coming without a [`LULL`]. That is thirty at
+/// a time at 300 a second, and hardly ever happens below 100 (journal/what-a-pushed-event-costs.md).
+const LONGEST_BATCH: Duration = Duration::from_millis(100);
+const LULL: Duration = Duration::from_millis(15);
 
 /// How soon a job must run.
 #[derive(PartialEq, Eq)]
@@ -194,18 +198,15 @@ impl Arrivals {
             Some(due) => time::timeout_at(due.into(), first).await.unwrap_or_default(),
             None => first.await,
         };
-        let (now, deadline, mut seen) = (Instant::now(), self.last_turn + BATCH_INTERVAL, 0);
+        let (is_busy, mut seen) = (self.traffic.is_busy(Instant::now()), 0);
         let can_wait = |(urgency, _): &Queued| matches!(urgency, Urgency::Batched(_));
-        if self.traffic.is_busy(now) && now < deadline {
-            let gather = async {
-                while (seen + 1..QUEUE_LIMIT).contains(&group.len())
-                    && group[seen..].iter().all(can_wait)
-                {
-                    seen = group.len();
-                    self.jobs.recv_many(&mut group, QUEUE_LIMIT - seen).await;
-                }
-            };
-            time::timeout_at(deadline.into(), gather).await.ok();
+        while is_busy
+            && (seen + 1..QUEUE_LIMIT).contains(&group.len())
+            && group[seen..].iter().all(can_wait)
+            && let Some(wait) = wait_for_more(self.last_turn.elapsed())
+        {
+            seen = group.len();
+            time::timeout(wait, self.jobs.recv_many(&mut group, QUEUE_LIMIT - seen)).await.ok();
         }
         self.last_turn = Instant::now();
         let (urgencies, jobs): (Vec<_>, _) = group.into_iter().unzip();
@@ -216,6 +217,11 @@ impl Arrivals {
     pub(super) fn those_waiting(&mut self) -> Vec<Box<dyn Job>> {
         (0..QUEUE_LIMIT).map_while(|_| self.jobs.try_recv().ok()).map(|(_, job)| job).collect()
     }
+}
+
+/// How long a batch of that `age` waits for its next transaction.
+fn wait_for_more(age: Duration) -> Option<Duration> {
+    Some(LONGEST_BATCH.checked_sub(age)?.min(LULL.max(BATCH_INTERVAL.saturating_sub(age))))
 }
 
 #[cfg(test)]
@@ -237,5 +243,11 @@ mod tests {
         assert!(!is_busy("abc", Duration::ZERO));
         assert!(!is_busy("aaaaaaaa", Duration::ZERO));
         assert!(!is_busy("abababab", 2 * BATCH_INTERVAL));
+    }
+
+    #[test]
+    fn a_batch_is_open_for_its_interval_then_until_a_lull_and_never_for_long() {
+        let wait = |age| wait_for_more(Duration::from_millis(age)).map(|wait| wait.as_millis());
+        assert_eq!([0, 20, 50, 95, 101].map(wait), [Some(30), Some(15), Some(15), Some(5), None]);
     }
 }

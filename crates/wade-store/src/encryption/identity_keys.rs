@@ -1,11 +1,14 @@
 //! Device keys, cross-signing keys, and users' signatures on each other.
 
-use ruma::{DeviceId, OwnedDeviceId, UserId};
+use std::collections::BTreeMap;
+
+use ruma::{DeviceId, OwnedDeviceId, OwnedUserId, UserId};
 
 use crate::{Batch, Result, Store, value::params};
 
 #[derive(Clone, Debug)]
 pub struct DeviceIdentity {
+    pub user_id: OwnedUserId,
     pub device_id: OwnedDeviceId,
     pub display_name: Option<String>,
     /// `None` until the device has uploaded its keys.
@@ -29,32 +32,51 @@ pub struct UserSignature {
 }
 
 impl Store {
-    pub fn device_identities(&self, user: &UserId) -> Result<Vec<DeviceIdentity>> {
-        let sql = "SELECT device_id, display_name, json
-                   FROM devices LEFT JOIN device_keys USING (user_id, device_id)
-                   WHERE user_id = ?1";
-        let device =
-            |(device_id, display_name, keys)| DeviceIdentity { device_id, display_name, keys };
-        Ok(self.rows(sql, params![user])?.into_iter().map(device).collect())
+    pub fn device_identities(&self, users: &[&UserId]) -> Result<Vec<DeviceIdentity>> {
+        let sql = "SELECT user_id, device_id, display_name, (SELECT json FROM device_keys k
+                       WHERE k.user_id = ?1 AND k.device_id = devices.device_id)
+                   FROM devices WHERE user_id = ?1";
+        let rows = self.rows_of_each(sql, users.iter().map(|&user| params![user]))?;
+        let device = |(user_id, device_id, display_name, keys)| DeviceIdentity {
+            user_id,
+            device_id,
+            display_name,
+            keys,
+        };
+        Ok(rows.into_iter().map(device).collect())
     }
 
     pub fn cross_signing_keys(&self, user: &UserId) -> Result<CrossSigningKeys> {
-        let sql = "SELECT master, self_signing, user_signing FROM cross_signing_keys
-                   WHERE user_id = ?1";
-        let (master, self_signing, user_signing) =
-            self.row(sql, params![user])?.unwrap_or_default();
-        Ok(CrossSigningKeys { master, self_signing, user_signing })
+        Ok(self.cross_signing_keys_of(&[user])?.remove(user).unwrap_or_default())
     }
 
-    pub fn user_signature(&self, signer: &UserId, user: &UserId) -> Result<Option<UserSignature>> {
-        let sql = "SELECT master_key, key_id, signature FROM user_signatures
+    /// For those of `users` who have any.
+    pub fn cross_signing_keys_of(
+        &self,
+        users: &[&UserId],
+    ) -> Result<BTreeMap<OwnedUserId, CrossSigningKeys>> {
+        let sql = "SELECT user_id, master, self_signing, user_signing FROM cross_signing_keys
+                   WHERE user_id = ?1";
+        let rows = self.rows_of_each(sql, users.iter().map(|&user| params![user]))?;
+        let keys = |(user, master, self_signing, user_signing)| {
+            (user, CrossSigningKeys { master, self_signing, user_signing })
+        };
+        Ok(rows.into_iter().map(keys).collect())
+    }
+
+    /// For those of `users` whom `signer` has signed.
+    pub fn user_signatures<'u>(
+        &self,
+        signer: &UserId,
+        users: impl IntoIterator<Item = &'u UserId>,
+    ) -> Result<Vec<(OwnedUserId, UserSignature)>> {
+        let sql = "SELECT user_id, master_key, key_id, signature FROM user_signatures
                    WHERE signer = ?1 AND user_id = ?2";
-        let row = self.row(sql, params![signer, user])?;
-        Ok(row.map(|(master_key, key_id, signature)| UserSignature {
-            master_key,
-            key_id,
-            signature,
-        }))
+        let rows = self.rows_of_each(sql, users.into_iter().map(|user| params![signer, user]))?;
+        let signed = |(user, master_key, key_id, signature)| {
+            (user, UserSignature { master_key, key_id, signature })
+        };
+        Ok(rows.into_iter().map(signed).collect())
     }
 
     pub fn count_user_signatures(&self, signer: &UserId) -> Result<u64> {

@@ -10,8 +10,8 @@ pub use self::{
     backups::{BackedUpKey, Backup, Selection},
     device_lists::{DeviceListVersion, Reader},
     identity_keys::{CrossSigningKeys, DeviceIdentity, UserSignature},
-    one_time_keys::OneTimeKey,
-    to_device::{Received, ToDevice},
+    one_time_keys::{KeyByDevice, OneTimeKey, WantedKey},
+    to_device::{Inboxes, Received, ToDevice},
 };
 use crate::{Batch, value::params};
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ruma::{DeviceId, UserId};
+use ruma::{DeviceId, OwnedDeviceId, OwnedUserId, UserId};
 use sha2::{Digest, Sha256};
 
 use crate::{Batch, Result, Store, change_index::Kind, value::params};
@@ -21,6 +21,12 @@ impl OneTimeKey {
     }
 }
 
+/// At most one key for each device.
+pub type KeyByDevice<K = OneTimeKey> = BTreeMap<(OwnedUserId, OwnedDeviceId), K>;
+
+/// A device, and the algorithm of the key that is wanted from it.
+pub type WantedKey<'w> = (&'w UserId, &'w DeviceId, &'w str);
+
 fn key((algorithm, name, json): (String, String, String)) -> OneTimeKey {
     OneTimeKey { algorithm, name, json }
 }
@@ -38,16 +44,16 @@ impl Store {
         self.values(sql, params![user, device])
     }
 
-    pub fn oldest_one_time_key(
-        &self,
-        user: &UserId,
-        device: &DeviceId,
-        algorithm: &str,
-    ) -> Result<Option<OneTimeKey>> {
-        let sql = "SELECT algorithm, name, json FROM one_time_keys
+    /// Of those devices that have one.
+    pub fn oldest_one_time_keys(&self, wanted: &[WantedKey]) -> Result<KeyByDevice> {
+        let sql = "SELECT user_id, device_id, algorithm, name, json FROM one_time_keys
                    WHERE user_id = ?1 AND device_id = ?2 AND algorithm = ?3
                    ORDER BY position, name LIMIT 1";
-        Ok(self.row(sql, params![user, device, algorithm])?.map(key))
+        let each = wanted.iter().map(|&(user, device, algorithm)| params![user, device, algorithm]);
+        let found = |(user, device, algorithm, name, json)| {
+            ((user, device), OneTimeKey { algorithm, name, json })
+        };
+        Ok(self.rows_of_each(sql, each)?.into_iter().map(found).collect())
     }
 
     /// By algorithm.
@@ -61,15 +67,15 @@ impl Store {
         Ok(self.rows(sql, params![user, device])?.into_iter().collect())
     }
 
-    pub fn fallback_key(
-        &self,
-        user: &UserId,
-        device: &DeviceId,
-        algorithm: &str,
-    ) -> Result<Option<OneTimeKey>> {
-        let sql = "SELECT algorithm, name, json FROM fallback_keys
+    /// Of those devices that have one, and whether it has been handed out.
+    pub fn fallback_keys(&self, wanted: &[WantedKey]) -> Result<KeyByDevice<(OneTimeKey, bool)>> {
+        let sql = "SELECT user_id, device_id, algorithm, name, json, is_used FROM fallback_keys
                    WHERE user_id = ?1 AND device_id = ?2 AND algorithm = ?3";
-        Ok(self.row(sql, params![user, device, algorithm])?.map(key))
+        let each = wanted.iter().map(|&(user, device, algorithm)| params![user, device, algorithm]);
+        let found = |(user, device, algorithm, name, json, is_used)| {
+            ((user, device), (OneTimeKey { algorithm, name, json }, is_used))
+        };
+        Ok(self.rows_of_each(sql, each)?.into_iter().map(found).collect())
     }
 
     /// Whether the fallback key of each algorithm has been handed out.
@@ -97,31 +103,35 @@ impl Batch {
         );
     }
 
-    /// Removes the key, and remembers it among the device's last `kept` that were claimed.
-    pub fn claim_one_time_key(
-        &mut self,
-        user: &UserId,
-        device: &DeviceId,
-        key: &OneTimeKey,
-        kept: u32,
-    ) {
-        self.touch((user, device), Kind::OneTimeKeys);
-        self.push(
-            "INSERT INTO claimed_keys SELECT user_id, device_id,
+    /// Removes the keys, and remembers each among its device's last `kept` that were claimed.
+    pub fn claim_one_time_keys(&mut self, keys: &KeyByDevice, kept: u32) {
+        let (mut claimed, mut trimmed, mut removed) = (Vec::new(), Vec::new(), Vec::new());
+        for ((user, device), key) in keys {
+            let (user, device) = (&**user, &**device);
+            self.touch((user, device), Kind::OneTimeKeys);
+            claimed.push(params![user, device, key.digest()]);
+            trimmed.push(params![user, device, kept]);
+            removed.push(params![user, device, &*key.algorithm, &*key.name]);
+        }
+        self.push_each(
+            "INSERT INTO claimed_keys SELECT column1, column2,
                 1 + COALESCE((SELECT MAX(number) FROM claimed_keys
-                    WHERE user_id = ?1 AND device_id = ?2), 0), ?3
-             FROM devices WHERE user_id = ?1 AND device_id = ?2",
-            params![user, device, key.digest()],
+                    WHERE user_id = column1 AND device_id = column2), 0), CAST(column3 AS BLOB)
+             FROM (VALUES (?1, ?2, ?3)) AS claimed
+             WHERE (SELECT 1 FROM devices WHERE user_id = column1 AND device_id = column2) = 1",
+            claimed,
         );
-        self.push(
-            "DELETE FROM claimed_keys WHERE user_id = ?1 AND device_id = ?2 AND number <=
-                (SELECT MAX(number) FROM claimed_keys WHERE user_id = ?1 AND device_id = ?2) - ?3",
-            params![user, device, kept],
+        self.push_each(
+            "DELETE FROM claimed_keys WHERE (user_id, device_id, number) IN (
+                SELECT column1, column2, (SELECT MAX(number) FROM claimed_keys c
+                    WHERE c.user_id = column1 AND c.device_id = column2) - CAST(column3 AS INTEGER)
+                FROM (VALUES (?1, ?2, ?3)) AS trimmed)",
+            trimmed,
         );
-        self.push(
-            "DELETE FROM one_time_keys
-             WHERE user_id = ?1 AND device_id = ?2 AND algorithm = ?3 AND name = ?4",
-            params![user, device, &*key.algorithm, &*key.name],
+        self.push_each(
+            "DELETE FROM one_time_keys WHERE (user_id, device_id, algorithm, name) IN (
+                SELECT column1, column2, column3, column4 FROM (VALUES (?1, ?2, ?3, ?4)) AS removed)",
+            removed,
         );
     }
 

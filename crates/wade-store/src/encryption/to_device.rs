@@ -3,10 +3,12 @@
 //! A device's messages are in the order of their numbers. Each belongs to the first sync at or after
 //! the highest position among it and those before it, so that postponing one postpones all later ones.
 
+use std::collections::BTreeMap;
+
 use ruma::{DeviceId, OwnedDeviceId, OwnedUserId, UserId};
 use sha2::{Digest, Sha256};
 
-use crate::{Batch, Result, Store, StreamPosition, change_index::Kind, value::params};
+use crate::{Batch, Result, Store, StreamPosition, Value, change_index::Kind, value::params};
 
 /// A page takes no further message once it has this much.
 const PAGE_BYTES: u64 = 2 << 20;
@@ -35,6 +37,27 @@ pub struct Received {
 impl From<StreamPosition> for Received {
     fn from(until: StreamPosition) -> Self {
         Self { until, ..Self::default() }
+    }
+}
+
+/// What one request leaves for devices: at most one message for each.
+#[derive(Default)]
+pub struct Inboxes {
+    bodies: BTreeMap<(OwnedUserId, Vec<u8>), String>,
+    rows: BTreeMap<(OwnedUserId, OwnedDeviceId), Vec<Value>>,
+}
+
+impl Inboxes {
+    pub fn add(&mut self, user: &UserId, devices: &[OwnedDeviceId], source: &str, json: &str) {
+        let (mut body, mut own_json) = (Vec::new(), json);
+        if devices.len() > 1 && json.len() >= WORTH_SHARING {
+            (body, own_json) = (Sha256::digest(json).to_vec(), "");
+            self.bodies.insert((user.to_owned(), body.clone()), json.to_owned());
+        }
+        for device in devices {
+            let row = params![user, &**device, source, json.len() as u64, own_json, &*body];
+            self.rows.insert((user.to_owned(), device.clone()), row);
+        }
     }
 }
 
@@ -148,32 +171,23 @@ impl Store {
 }
 
 impl Batch {
-    /// Adds a message for each of `devices` that exists.
-    pub fn add_to_device(
-        &mut self,
-        user: &UserId,
-        devices: &[OwnedDeviceId],
-        source: &str,
-        json: &str,
-    ) {
-        let is_shared = devices.len() > 1 && json.len() >= WORTH_SHARING;
-        let body = is_shared.then(|| Sha256::digest(json));
-        let (body, own_json) = (body.as_deref(), if is_shared { "" } else { json });
-        if let Some(body) = body {
-            let sql = "INSERT INTO to_device_bodies VALUES (?1, ?2, ?3) ON CONFLICT DO NOTHING";
-            self.push(sql, params![user, body, json]);
-        }
-        for device in devices.iter().map(|device| &**device) {
-            self.touch((user, device), Kind::ToDevice);
-            self.push_at_position(
-                "INSERT INTO to_device SELECT user_id, device_id,
-                    1 + COALESCE((SELECT MAX(number) FROM to_device
-                        WHERE user_id = ?1 AND device_id = ?2), 0),
-                    ?3, ?4, ?5, ?7, ?6
-                 FROM devices WHERE user_id = ?1 AND device_id = ?2",
-                params![user, device, source, json.len() as u64, own_json, body],
-            );
-        }
+    /// Adds the message of each device that exists.
+    pub fn add_to_device(&mut self, Inboxes { bodies, rows }: Inboxes) {
+        self.push_each(
+            "INSERT INTO to_device_bodies VALUES (?1, ?2, ?3) ON CONFLICT DO NOTHING",
+            bodies.into_iter().map(|((user, body), json)| params![user, body, json]).collect(),
+        );
+        rows.keys().for_each(|(user, device)| self.touch((&**user, &**device), Kind::ToDevice));
+        self.push_each_at_position(
+            "INSERT INTO to_device SELECT column1, column2,
+                1 + COALESCE((SELECT MAX(number) FROM to_device
+                    WHERE user_id = column1 AND device_id = column2), 0),
+                column3, CAST(column4 AS INTEGER), column5, CAST(column7 AS INTEGER),
+                CASE WHEN LENGTH(column6) > 0 THEN CAST(column6 AS BLOB) END
+             FROM (VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)) AS added
+             WHERE (SELECT 1 FROM devices WHERE user_id = column1 AND device_id = column2) = 1",
+            rows.into_values().collect(),
+        );
     }
 
     /// Adds a message under its `number` in Synapse's stream, or under the next free one.

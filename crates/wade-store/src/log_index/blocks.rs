@@ -1,6 +1,6 @@
 //! What is known of each whole block of a log without reading it. Times are in milliseconds.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use crate::{Batch, Result, Store, rooms::RoomNumber, value::params};
 
@@ -23,6 +23,16 @@ impl Store {
         let sql = "SELECT number, earliest, latest, words FROM log_blocks
                    WHERE room = ?1 AND number >= ?2 AND number < ?3 ORDER BY number";
         self.rows(sql, params![room, numbers.start, numbers.end]).map(summaries)
+    }
+
+    /// The filters of the kinds of events in those of the blocks `numbers` that have one.
+    pub fn block_kinds(
+        &self,
+        room: RoomNumber,
+        numbers: Range<u64>,
+    ) -> Result<BTreeMap<u64, Vec<u8>>> {
+        let sql = "SELECT number, kinds FROM block_kinds WHERE room = ?1 AND number >= ?2 AND number < ?3";
+        self.rows(sql, params![room, numbers.start, numbers.end]).map(BTreeMap::from_iter)
     }
 
     /// The blocks with an event from `time` or before, those that reach latest first. `first` has the
@@ -61,6 +71,14 @@ fn summaries(rows: Vec<(u64, u64, u64, Vec<u8>)>) -> Vec<BlockSummary> {
 }
 
 impl Batch {
+    pub fn set_block_kinds(&mut self, room: RoomNumber, number: u64, kinds: Vec<u8>) {
+        self.push(
+            "INSERT INTO block_kinds VALUES (?1, ?2, ?3)
+             ON CONFLICT (room, number) DO UPDATE SET kinds = excluded.kinds",
+            params![room, number, kinds],
+        );
+    }
+
     pub fn set_block_summary(&mut self, room: RoomNumber, summary: BlockSummary) {
         let BlockSummary { number, earliest, latest, words } = summary;
         self.push(

@@ -57,6 +57,7 @@ impl Batch {
         self.push("DELETE FROM relations WHERE room = ?1 AND log_index < ?2", params![room, end]);
         self.push("DELETE FROM mentions WHERE room = ?1 AND log_index < ?2", params![room, end]);
         self.push("DELETE FROM log_blocks WHERE room = ?1 AND number < ?2", params![room, block]);
+        self.push("DELETE FROM block_kinds WHERE room = ?1 AND number < ?2", params![room, block]);
     }
 
     pub fn remove_changed_event(&mut self, room: RoomNumber, event: EventHash, at: StreamPosition) {

@@ -34,6 +34,21 @@ impl Store {
         rows.map(|row| Row::read(row).map(|(parent,)| parent)).collect()
     }
 
+    /// Which of those three types of relation each of `parents` has, in one round trip.
+    pub fn bundled_relations(
+        &self,
+        room: RoomNumber,
+        parents: impl Iterator<Item = EventHash>,
+    ) -> Result<HashSet<(EventHash, String)>> {
+        let sql = "SELECT CAST(?2 AS BLOB), rel_type
+                   FROM (SELECT 'm.reference' AS rel_type UNION ALL SELECT 'm.replace'
+                       UNION ALL SELECT 'm.thread') AS bundled
+                   WHERE (SELECT 1 FROM relations WHERE room = ?1 AND parent = ?2
+                       AND relations.rel_type = bundled.rel_type ORDER BY sender LIMIT 1) = 1";
+        let each = Vec::from_iter(parents.map(|parent| params![room, parent]));
+        self.database.query_each(sql, &each)?.into_iter().map(Row::read).collect()
+    }
+
     /// The parent that the event at `row` had when it was indexed, and whether it was a reply in its thread.
     pub fn parent_at(&self, room: RoomNumber, row: LogIndex) -> Result<Option<(EventHash, bool)>> {
         let sql = "SELECT parent, CASE WHEN rel_type = 'm.thread' THEN 1 ELSE 0 END FROM relations
@@ -53,19 +68,21 @@ impl Store {
         self.rows(sql, params![room, rows.start, rows.end])
     }
 
-    /// The replies to `root` in `range`, the last row first.
+    /// Up to `limit` replies in `range` to each of the `roots`, the last row first, in one round trip.
     pub fn replies(
         &self,
         room: RoomNumber,
-        root: EventHash,
+        roots: impl Iterator<Item = EventHash>,
         range: Range<LogIndex>,
         limit: usize,
     ) -> Result<Vec<RelationRow>> {
         let sql = "SELECT parent, log_index, child, sender, was_hidden FROM relations
                    WHERE room = ?1 AND parent = ?2 AND log_index >= ?3 AND log_index < ?4
                    AND rel_type = ?5 ORDER BY log_index DESC LIMIT ?6";
-        let params = params![room, root, range.start, range.end, "m.thread", limit as u64];
-        self.rows(sql, params).map(relation_rows)
+        let each =
+            roots.map(|root| params![room, root, range.start, range.end, "m.thread", limit as u64]);
+        let rows = self.database.query_each(sql, &Vec::from_iter(each))?;
+        rows.into_iter().map(Row::read).collect::<Result<_>>().map(relation_rows)
     }
 
     /// How many replies to `root` each user has in `range`, without the [doubtful](Self::doubtful_replies) ones.

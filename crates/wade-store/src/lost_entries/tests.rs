@@ -262,7 +262,9 @@ fn a_deactivation_that_was_undone_deletes_the_users_data_unless_a_server_has_run
 }
 
 fn send_to_phone(batch: &mut Batch, message: &str) {
-    batch.add_to_device(ada(), &["PHONE".into()], "a.test", message);
+    let mut inboxes = crate::encryption::Inboxes::default();
+    inboxes.add(ada(), &["PHONE".into()], "a.test", message);
+    batch.add_to_device(inboxes);
 }
 
 /// The phone has had a sync at the present position, up to the message that is `postponed`.

@@ -132,22 +132,6 @@ fn is_network_error(error: &tokio_postgres::Error) -> bool {
     error.is_closed() || cause.is_some_and(|cause| cause.kind() != io::ErrorKind::InvalidData)
 }
 
-/// An `INSERT` of one row with `width` parameters, as an `INSERT` of so many `rows`.
-pub(super) fn with_rows(insert: &str, width: usize, rows: usize) -> String {
-    let (head, rest) = insert.split_once("VALUES (").expect("it is an insert");
-    let (row, tail) = rest.split_once(')').expect("its row ends");
-    let renumbered = |earlier_rows: usize| {
-        let mut parts = row.split('?');
-        let start = parts.next().unwrap_or_default().to_owned();
-        parts.fold(start, |text, part| {
-            let after = part.trim_start_matches(|it: char| it.is_ascii_digit());
-            let number: usize = part[..part.len() - after.len()].parse().expect("it is numbered");
-            format!("{text}?{}{after}", number + earlier_rows * width)
-        })
-    };
-    format!("{head}VALUES ({}){tail}", Vec::from_iter((0..rows).map(renumbered)).join("), ("))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

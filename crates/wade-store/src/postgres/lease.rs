@@ -77,7 +77,7 @@ fn cannot_renew() -> Error {
 /// The right to answer and to write. It is renewed in the background until it is lost or released.
 #[derive(Clone)]
 pub struct Lease {
-    address: Address,
+    address: Arc<Address>,
     term: i64,
     succession: Succession,
     /// The number that a run would have got when it was taken.
@@ -85,6 +85,8 @@ pub struct Lease {
     /// The number of the last transaction known to have been committed.
     last_commit: Arc<AtomicI64>,
     state: Arc<watch::Sender<State>>,
+    /// Follows each change of the state but a renewal that succeeds. Every open request waits for this.
+    setbacks: Arc<watch::Sender<()>>,
 }
 
 impl Lease {
@@ -103,12 +105,13 @@ impl Lease {
             is_released: false,
         };
         let lease = Self {
-            address: link.address.clone(),
+            address: link.address.clone().into(),
             term,
             succession,
             taken_before_run: Run::new_number(),
             last_commit: Arc::default(),
             state: watch::Sender::new(state).into(),
+            setbacks: Arc::default(),
         };
         RUNTIME.spawn(lease.clone().keep_renewing(link, renewals));
         lease
@@ -132,7 +135,7 @@ impl Lease {
                         tracing::info!("the database is back");
                     }
                 }),
-                Err(error) => self.state.send_modify(|state| {
+                Err(error) => self.set_back(|state| {
                     if !mem::replace(&mut state.is_failing, true) {
                         tracing::warn!("cannot renew the right to write: {error}");
                     }
@@ -155,7 +158,13 @@ impl Lease {
 
     /// Waits until [`Self::confirm`] would fail.
     pub async fn lapsed(&self) -> Error {
-        self.wait_for(|state| state.verdict()?.err()).await
+        let mut setbacks = self.setbacks.subscribe();
+        loop {
+            if let Some(Err(error)) = self.state.borrow().verdict() {
+                return error;
+            }
+            setbacks.changed().await.expect("this value keeps the sender");
+        }
     }
 
     /// Waits until the lease is gone for good.
@@ -201,7 +210,12 @@ impl Lease {
     }
 
     pub(super) fn lose(&self) {
-        self.state.send_modify(|state| state.is_lost = true);
+        self.set_back(|state| state.is_lost = true);
+    }
+
+    fn set_back(&self, change: impl FnOnce(&mut State)) {
+        self.state.send_modify(change);
+        self.setbacks.send_replace(());
     }
 
     pub(super) fn term(&self) -> i64 {

@@ -8,6 +8,7 @@ mod candidate;
 mod connection;
 mod copy;
 mod dialect;
+mod groups;
 mod lease;
 mod link;
 mod losses;
@@ -90,7 +91,8 @@ impl Database for Postgres {
         if each.is_empty() {
             return Ok(Vec::new());
         }
-        self.0.readers.read(&Vec::from_iter(each.iter().map(|params| (sql, params.as_slice()))))
+        let statements = groups::of_query(sql, each);
+        self.0.readers.read(&Vec::from_iter(statements.iter().map(|(sql, it)| (&**sql, &**it))))
     }
 
     fn is_remote(&self) -> bool {

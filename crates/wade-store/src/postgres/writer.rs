@@ -9,7 +9,8 @@ use std::{borrow::Cow, mem, thread, time::Duration};
 
 use super::{
     connection::{Connection, Rows},
-    dialect::{translate, with_rows},
+    dialect::translate,
+    groups::{self, Statements},
     lease::Lease,
     losses::NOTE_TAKEOVER,
 };
@@ -20,9 +21,6 @@ use crate::{
 
 /// Bounds the memory of the statements that wait to be sent.
 const MAX_QUEUED: usize = 1024;
-
-/// A statement costs both sides several times as much as one more row in it.
-const ROWS_PER_INSERT: usize = 64;
 
 /// How often the database is asked about a commit whose answer was lost.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
@@ -168,7 +166,7 @@ impl Writer {
 pub(super) struct Open<'a> {
     pub(super) lease: &'a Lease,
     pub(super) connection: Connection,
-    queued: Vec<(Cow<'static, str>, Vec<Value>)>,
+    queued: Statements,
 }
 
 impl Open<'_> {
@@ -189,15 +187,10 @@ impl Transaction for Open<'_> {
         self.queue(sql.into(), params.to_vec())
     }
 
-    fn insert_each(&mut self, sql: &'static str, each: &[Vec<Value>]) -> Result<()> {
-        let (groups, rest) = each.as_chunks::<ROWS_PER_INSERT>();
-        if let Some([first, ..]) = groups.first() {
-            let sql = with_rows(sql, first.len(), ROWS_PER_INSERT);
-            for rows in groups {
-                self.queue(sql.clone().into(), rows.concat())?;
-            }
-        }
-        rest.iter().try_for_each(|params| self.execute(sql, params))
+    fn execute_each(&mut self, sql: &'static str, each: &[Vec<Value>]) -> Result<()> {
+        groups::of_change(sql, each)
+            .into_iter()
+            .try_for_each(|(sql, params)| self.queue(sql, params))
     }
 
     fn wait(&mut self) -> Result<()> {
@@ -213,7 +206,7 @@ impl Transaction for Open<'_> {
         if each.is_empty() {
             return Ok(Vec::new());
         }
-        self.queued.extend(each.iter().map(|params| (sql.into(), params.clone())));
+        self.queued.extend(groups::of_query(sql, each));
         self.send_queued()
     }
 

@@ -80,12 +80,12 @@ impl Store {
 
     /// The highest number of a room that is listed, has any events or has been purged.
     pub fn highest_room_in_use(&self) -> Result<Option<RoomNumber>> {
-        let highest = |sql| self.value::<Option<u64>>(sql, params![]).map(Option::flatten);
         let unflushed = self.remembered(|memory| memory.ids.highest_room())?;
-        let flushed = highest("SELECT MAX(key) FROM events")?.map(RoomNumber::of_key);
-        let listed = highest("SELECT MAX(room) FROM rooms")?.map(|room| RoomNumber(room as u32));
-        let purged =
-            highest("SELECT MAX(room) FROM purged_rooms")?.map(|room| RoomNumber(room as u32));
+        let sql = "SELECT (SELECT MAX(key) FROM events), (SELECT MAX(room) FROM rooms),
+                       (SELECT MAX(room) FROM purged_rooms)";
+        let (key, listed, purged): (Option<u64>, _, _) =
+            self.row(sql, params![])?.unwrap_or_default();
+        let flushed = key.map(RoomNumber::of_key);
         Ok(unflushed.max(flushed).max(listed).max(purged))
     }
 }

@@ -81,6 +81,11 @@ impl Store {
         cache: Option<&RowCache>,
     ) -> Result<Vec<(u64, Vec<u8>)>> {
         let Some(cache) = cache else {
+            let runs = numbers.chunk_by(|number, next| number + 1 == *next);
+            if 2 * runs.clone().count() < numbers.len() {
+                let runs = runs.map(|run| run[0]..run[0] + run.len() as u64);
+                return self.runs_of_blocks(table, room, &Vec::from_iter(runs));
+            }
             let each = Vec::from_iter(numbers.iter().map(|&number| params![room, number]));
             let rows = self.database.query_each(table.layout().get, &each)?;
             return rows.into_iter().map(Row::read).collect();
@@ -209,12 +214,13 @@ impl Store {
         name: &[u8],
     ) -> Result<Option<Vec<u8>>> {
         let key = (table, room, name.to_vec());
-        let (recent, cache) = self
-            .remembered(|memory| (memory.changes.named.get(&key).cloned(), memory.cache.clone()))?;
+        let (recent, cache) = self.remembered(|memory| {
+            (memory.changes.named.get(&key).cloned(), memory.short_records.clone())
+        })?;
         if let Some(recent) = recent {
             return Ok(recent);
         }
-        if let Some(cache) = cache {
+        if self.is_remote() {
             let rows = cache.answer(Query::FirstNamed(table, room), || {
                 let rows =
                     self.rows(table.statements().first, params![room, NAMED_AT_ONCE as u64])?;
@@ -224,6 +230,15 @@ impl Store {
             let found = rows.iter().find(|[its_name, _]| its_name == name);
             if found.is_some() || rows.len() < NAMED_AT_ONCE {
                 return Ok(found.map(|[_, record]| record.clone()));
+            }
+        } else if table == NamedTable::Fields {
+            // A room lacks most of the fields that are asked for, and its start asks for them all.
+            let names = cache.answer(Query::FirstNamed(table, room), || {
+                let sql = "SELECT name FROM room_notes WHERE room = ?1 LIMIT ?2";
+                Ok(self.values::<Vec<u8>>(sql, params![room, NAMED_AT_ONCE as u64])?.into())
+            })?;
+            if names.len() < NAMED_AT_ONCE && !names.iter().any(|its_name| its_name == name) {
+                return Ok(None);
             }
         }
         self.value(table.statements().get, params![room, name])

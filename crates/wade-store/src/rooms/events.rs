@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ruma::{RoomId, ServerName, api::Direction};
-use wade_graph::{Body, Event, EventHash, EventIndex, Membership, Node, NodeId, PackedPdu};
+use wade_graph::{Body, Event, EventHash, EventIndex, Glance, Membership, Node, NodeId, PackedPdu};
 
 use super::{
     EventMeta, KnownHashes, RoomNumber, index_of,
@@ -59,6 +59,21 @@ impl Store {
         let hashes = self.hashes_of(room, records.iter().flat_map(|(at, it)| it.mentions(*at)))?;
         let packed = records.into_iter().map(|(at, it)| it.packed(at, |it| hashes.hash(it)));
         packed.map(|event| event?.unpack(id)).collect()
+    }
+
+    /// A part of [`Self::events`], for a fraction of the work.
+    pub fn glances(
+        &self,
+        room: RoomNumber,
+        id: &RoomId,
+        indexes: &[EventIndex],
+    ) -> Result<Vec<Glance>> {
+        let bytes = self.of_events(Table::Events, room, indexes.iter().copied())?;
+        let glance = |(index, record): (_, Record<'_>)| match Glance::of_packed(record.rest) {
+            Some(glance) => Ok(glance),
+            None => self.event(room, id, index).map(|event| Glance::of(&event)),
+        };
+        bytes.open(indexes)?.into_iter().map(glance).collect()
     }
 
     /// In the order asked for. `known` must be of this room.
@@ -261,9 +276,9 @@ impl Store {
         Ok(keys.into_iter().map(index_of).collect())
     }
 
-    /// What the redactions from `since` on name. It reads all redactions, for a rare question.
+    /// What the redactions from `since` on name, oldest first. It reads all redactions, for a rare question.
     pub fn targets_since(&self, room: RoomNumber, since: EventIndex) -> Result<Vec<EventHash>> {
-        let sql = "SELECT target FROM redactions WHERE key >= ?1 AND key < ?2";
+        let sql = "SELECT target FROM redactions WHERE key >= ?1 AND key < ?2 ORDER BY key";
         self.values(sql, params![room.key(since.0), room.keys().end])
     }
 
@@ -290,6 +305,7 @@ impl Batch {
         numbers: AuthNumbers,
         parents: &[Option<EventIndex>],
     ) {
+        self.index_if_redacting_ban(room, event);
         self.changes.put(Table::Hashes, room, event.index.0.into(), event.hash().0.to_vec());
         self.changes.put(
             Table::Events,
@@ -315,6 +331,7 @@ impl Batch {
     /// Swaps a redacted copy of an event for the intact one.
     pub fn restore_event(&mut self, room: RoomNumber, event: &Event, numbers: AuthNumbers) {
         self.note_changed_event(room, event.hash());
+        self.index_if_redacting_ban(room, event);
         self.changes.put(
             Table::Events,
             room,

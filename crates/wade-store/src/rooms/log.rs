@@ -146,6 +146,16 @@ impl Store {
             .transpose()
     }
 
+    /// Those of `rows` that there are, in the order of the log.
+    pub fn log_rows(
+        &self,
+        room: RoomNumber,
+        rows: impl Iterator<Item = LogIndex>,
+    ) -> Result<Vec<LogRow>> {
+        let records = self.records(Table::Log, room, rows.map(|row| row.0))?;
+        records.iter().map(|(&row, bytes)| log_row(LogIndex(row), bytes)).collect()
+    }
+
     /// The last mark at or before `position`, and where it was made.
     pub fn mark(
         &self,

@@ -15,6 +15,7 @@ mod outbox;
 mod pending;
 mod purge;
 mod record;
+mod redacting_bans;
 mod roots;
 mod sender_order;
 mod size;

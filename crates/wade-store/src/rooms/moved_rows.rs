@@ -6,7 +6,10 @@ use ruma::api::Direction;
 use serde::{Deserialize, Serialize};
 
 use super::{LogIndex, RoomNumber};
-use crate::{Batch, Result, Store, StreamPosition, value::params};
+use crate::{
+    Batch, Result, Store, StreamPosition,
+    value::{Row, params},
+};
 
 /// A position in the order of `/messages`. That is the log's order, except that a row can be *moved*
 /// to just before an earlier one, its anchor. Rows with the same anchor are sorted by rank.
@@ -85,6 +88,21 @@ impl Store {
         let mut moves = indexes(self.rows(sql, params![room, rows.start, rows.end, as_of])?);
         moves.dedup_by_key(|to| to.row);
         Ok(moves)
+    }
+
+    /// Those of `rows` that have been moved, in one round trip.
+    pub fn moved_among(
+        &self,
+        room: RoomNumber,
+        rows: impl Iterator<Item = LogIndex>,
+    ) -> Result<Vec<LogIndex>> {
+        let sql = "SELECT log_index FROM moved_rows WHERE room = ?1 AND log_index = ?2 LIMIT 1";
+        let each = Vec::from_iter(rows.map(|row| params![room, row]));
+        self.database
+            .query_each(sql, &each)?
+            .into_iter()
+            .map(|row| Row::read(row).map(|(row,)| row))
+            .collect()
     }
 
     /// Up to `limit` of `rows` that had been moved into `range` by `as_of`, from one end of it.

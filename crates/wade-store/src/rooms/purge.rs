@@ -96,6 +96,7 @@ pub(super) fn tables_of_history() -> impl Iterator<Item = &'static str> {
 
 const BY_NUMBER: &[Rows] = &[
     rows!("audience" ("room, server_name") where "room = ?1" limit "?2"),
+    rows!("block_kinds" ("room, number") where "room = ?1" limit "?2"),
     rows!("changed_events" ("room, position, event") where "room = ?1" limit "?2"),
     rows!("content_changes" ("room, position, event") where "room = ?1" limit "?2"),
     rows!("erasures" ("room, position, target") where "room = ?1" limit "?2"),

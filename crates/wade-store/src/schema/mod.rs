@@ -103,6 +103,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("owed_presence.sql"),
     include_str!("sliding_connections.sql"),
     include_str!("uncovered_invites.sql"),
+    include_str!("block_kinds.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.
@@ -128,6 +129,11 @@ pub(crate) fn migrate(database: &impl Database) -> Result<()> {
         return Err(Error::TooOld(format!(
             "its schema has version {found}, not {EARLIEST} or more"
         )));
+    }
+    if (1..known).contains(&found) {
+        tracing::warn!(
+            "converting the database from schema {found} to {known}, which older builds cannot open"
+        );
     }
     database.transaction(&mut |transaction| {
         (1..=known).zip(SCRIPTS).skip(found as usize).try_for_each(|(version, script)| {

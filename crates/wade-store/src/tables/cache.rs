@@ -4,7 +4,7 @@
 //! kernel's cache of pages, but on PostgreSQL each would cost a round trip, and a busy room would
 //! fall behind (`journal/two-databases.md`). So there it has rows of all kinds.
 //!
-//! On SQLite it has only blocks of short records. A room that is behind makes large commits, which are
+//! On SQLite it has only the names of rooms' fields, and blocks of short records. A room that is behind makes large commits, which are
 //! flushed at once, and then has each new event's standing read about ten times (`journal/falling-behind.md`).
 //!
 //! Only this process writes, and only in a flush, which then replaces what it has changed here.
@@ -54,7 +54,7 @@ enum Key {
 /// A question whose answer only a flush can change.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Query {
-    /// The first few rows that a room has in a named table.
+    /// The first few rows that a room has in a named table. On SQLite, only their names.
     FirstNamed(NamedTable, RoomNumber),
     /// The rows of the citers of some neighbouring events, the first of which this is.
     Citers(RoomNumber, EventIndex),

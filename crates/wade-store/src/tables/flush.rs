@@ -50,7 +50,7 @@ pub(super) fn flush(
                 None => to.execute(layout.remove, &[room.into(), number.into()])?,
             }
         }
-        to.insert_each(layout.put, &rows)?;
+        to.execute_each(layout.put, &rows)?;
     }
 
     for ((table, room, name), record) in older.named.iter().chain(&newer.named) {
@@ -70,7 +70,7 @@ pub(super) fn flush(
         let steps_back = Vec::from_iter(row.windows(2).rev().map(|pair| pair[1].2.0 - pair[0].2.0));
         params![room.key(cited.0), last, Packed(steps_back)]
     });
-    to.insert_each("INSERT INTO citers VALUES (?1, ?2, ?3)", &Vec::from_iter(rows))
+    to.execute_each("INSERT INTO citers VALUES (?1, ?2, ?3)", &Vec::from_iter(rows))
 }
 
 /// The last value of each key, in the order of the keys. That is quick for a few runs that are in order already.

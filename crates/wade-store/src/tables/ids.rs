@@ -117,7 +117,7 @@ impl Ids {
             params![i64::from(fingerprint), room.key(index.0)]
         };
         let sql = "INSERT INTO event_ids VALUES (?1, ?2) ON CONFLICT DO NOTHING";
-        to.insert_each(sql, &Vec::from_iter(entries.iter().map(row)))?;
+        to.execute_each(sql, &Vec::from_iter(entries.iter().map(row)))?;
         let next = ahead.next().map(|(fingerprint, ..)| fingerprint);
         for (&room, &events) in sweep.ends.iter().filter(|_| next.is_none()) {
             let sql = "INSERT INTO swept VALUES (?1, ?2) ON CONFLICT (room) DO UPDATE SET events = excluded.events";

@@ -46,7 +46,7 @@ pub(crate) struct Memory {
     /// Only for a database across a network.
     pub(crate) cache: Option<Arc<RowCache>>,
     /// That same cache, or else a small one.
-    short_records: Arc<RowCache>,
+    pub(crate) short_records: Arc<RowCache>,
 }
 
 /// How a commit's changes were written.

@@ -6,6 +6,7 @@ mod commits;
 mod copy;
 mod dropped_tables;
 mod flushes;
+mod groups;
 mod lease;
 mod statements;
 

@@ -23,7 +23,7 @@ use wade_net::{Limits, Transport, WebClient};
 use super::finding::Finding;
 use crate::{data_dir::SIGNING_KEY_FILE, health::READINESS_PATH, settings::Settings, text_file};
 
-const LIMITS: Limits = Limits { timeout: Duration::from_secs(15), max_bytes: 1 << 20 };
+pub(super) const LIMITS: Limits = Limits { timeout: Duration::from_secs(15), max_bytes: 1 << 20 };
 /// Beyond this, users notice it in the times of their messages.
 const TOLERATED_CLOCK_ERROR: Duration = Duration::from_secs(30);
 

@@ -5,10 +5,8 @@ use clap::Subcommand;
 use http::Method;
 use serde_json::{Value, json};
 
-use super::{
-    api::{Api, items},
-    table::{self, text},
-};
+use super::table::{self, text};
+use crate::admin_api::{Api, items};
 
 const PATH: &str = "/_wade/admin/v1/invites";
 

@@ -6,10 +6,8 @@ use http::Method;
 use ruma::OwnedMxcUri;
 use serde_json::Value;
 
-use super::{
-    api::{Api, EVERYTHING, escape, items},
-    table::{self, flags, text, time},
-};
+use super::table::{self, flags, text, time};
+use crate::admin_api::{Api, EVERYTHING, escape, items};
 
 #[derive(Subcommand)]
 pub(crate) enum Command {

@@ -1,6 +1,5 @@
 //! The commands for moderating a running server. Each is a few requests to its admin API.
 
-mod api;
 mod invites;
 mod media;
 mod reports;
@@ -12,8 +11,7 @@ mod users;
 use anyhow::Result;
 use clap::Subcommand;
 
-use self::api::Api;
-use crate::settings::Settings;
+use crate::{admin_api::Api, settings::Settings};
 
 #[derive(Subcommand)]
 pub(crate) enum Command {

@@ -5,10 +5,8 @@ use clap::Subcommand;
 use http::Method;
 use serde_json::Value;
 
-use super::{
-    api::{Api, EVERYTHING, items},
-    table::{text, time},
-};
+use super::table::{text, time};
+use crate::admin_api::{Api, EVERYTHING, items};
 
 #[derive(Subcommand)]
 pub(crate) enum Command {

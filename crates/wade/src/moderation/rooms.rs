@@ -6,25 +6,44 @@ use http::Method;
 use ruma::{OwnedRoomId, RoomId};
 use serde_json::{Value, json};
 
-use super::{
-    api::{Api, EVERYTHING, escape, items},
-    table::{self, flags, text},
-};
+use super::table::{self, flags, text};
+use crate::admin_api::{Api, EVERYTHING, escape, items, room_id};
 
 #[derive(Subcommand)]
 pub(crate) enum Command {
     /// List every room, the largest first.
     List,
+    /// Ask a room's servers, and list those that lag, differ or do not answer.
+    Servers {
+        #[arg(value_parser = room_id)]
+        room: OwnedRoomId,
+    },
     /// Give a user the power of this server's strongest member of a room, and invite them.
-    MakeAdmin { room: OwnedRoomId, user: String },
+    MakeAdmin {
+        #[arg(value_parser = room_id)]
+        room: OwnedRoomId,
+        user: String,
+    },
     /// Let nobody here join a room or be invited to it. Those who are in it stay.
-    Block { room: OwnedRoomId },
+    Block {
+        #[arg(value_parser = room_id)]
+        room: OwnedRoomId,
+    },
     /// End a block.
-    Unblock { room: OwnedRoomId },
+    Unblock {
+        #[arg(value_parser = room_id)]
+        room: OwnedRoomId,
+    },
     /// Make all of this server's users leave a room, and remove its aliases here.
-    Leave { room: OwnedRoomId },
+    Leave {
+        #[arg(value_parser = room_id)]
+        room: OwnedRoomId,
+    },
     /// Leave a room, and erase it after the next start. This cannot be undone.
-    Purge { room: OwnedRoomId },
+    Purge {
+        #[arg(value_parser = room_id)]
+        room: OwnedRoomId,
+    },
 }
 
 impl Command {
@@ -42,6 +61,7 @@ impl Command {
         };
         match self {
             Self::List => list(api).await?,
+            Self::Servers { room } => servers(api, &room).await?,
             Self::MakeAdmin { room, user } => {
                 let body = json!({ "user_id": api.user_id(&user) });
                 api.call(Method::POST, &format!("{}/make_room_admin", path(&room)), body).await?;
@@ -81,4 +101,16 @@ async fn list(api: &Api) -> Result<()> {
         ["ROOM", "MEMBERS", "OURS", "IS", "ALIAS", "NAME"],
         items(&answer["rooms"]).map(row),
     )
+}
+
+async fn servers(api: &Api, room: &RoomId) -> Result<()> {
+    let path = format!("/_wade/admin/v1/rooms/{}/servers?{EVERYTHING}", escape(room.as_str()));
+    let answer = api.get(&path).await?;
+    let (level, odd): (Vec<_>, Vec<_>) =
+        items(&answer["servers"]).partition(|it| it["verdict"] == "level");
+    let fields = ["server_name", "verdict", "behind_s", "lacks_events", "lacks_bans", "error"];
+    let rows = odd.iter().map(|line| fields.map(|field| text(&line[field])));
+    table::print(["SERVER", "IS", "SECONDS", "EVENTS", "BANS", "ERROR"], rows)?;
+    println!("{} of {} are level with this server", level.len(), answer["total"]);
+    Ok(())
 }

@@ -8,10 +8,8 @@ use http::Method;
 use ruma::MilliSecondsSinceUnixEpoch;
 use serde_json::{Value, json};
 
-use super::{
-    api::{Api, escape, items},
-    table::{self, text, time},
-};
+use super::table::{self, text, time};
+use crate::admin_api::{Api, escape, items};
 
 const PATH: &str = "v1/registration_tokens";
 

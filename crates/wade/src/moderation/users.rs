@@ -8,11 +8,9 @@ use http::Method;
 use ruma::OwnedRoomId;
 use serde_json::{Value, json};
 
-use super::{
-    api::{Api, EVERYTHING, NotFound, items},
-    table::{self, flags, text, time},
-};
-use crate::secrets::new_token;
+use super::table::{self, flags, text, time};
+use crate::admin_api::{Api, EVERYTHING, NotFound, items};
+use crate::secrets::new_password;
 
 const POLL_EVERY: Duration = Duration::from_millis(200);
 
@@ -79,7 +77,7 @@ impl Command {
             call(Method::PUT, "v2/users", user, changes).await
         };
         let exemption = |user: &str| format!("v1/users/{}/override_ratelimit", api.user(user));
-        let password = new_token();
+        let password = new_password(api.min_password_length);
         match self {
             Self::List => list(api).await?,
             Self::Create { user, admin } => {

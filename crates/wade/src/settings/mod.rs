@@ -20,12 +20,14 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use ruma::OwnedServerName;
 use serde::Deserialize;
-use wade_client::{PasswordLogin, PresenceMode, Turn};
-use wade_graph::{RoomVersion, ServerAcl};
+use wade_blocklist::Blocklist;
+use wade_client::{PasswordLogin, PresenceMode, Support, Turn};
+use wade_graph::RoomVersion;
 use wade_limits::RateLimits;
 use wade_net::Url;
 use wade_store::postgres;
 
+pub(crate) use self::source::Written;
 use self::{login::Login, source::Source};
 use crate::{
     log, text_file,
@@ -61,9 +63,13 @@ pub(crate) struct Settings {
     pub media: wade_media::Settings,
     pub retention: wade_retention::Policy,
     pub default_room_version: RoomVersion,
+    pub follows_upgrades: bool,
     pub partial_state_wait: Duration,
     pub max_members_for_browsers: u32,
     pub has_public_directory: bool,
+    pub finds_all_local_users: bool,
+    pub support: Support,
+    pub min_password_length: u8,
     pub first_rooms: Vec<ruma::OwnedRoomAliasId>,
     pub presence: PresenceMode,
     pub push_allow_ips: Vec<wade_net::IpNet>,
@@ -75,6 +81,8 @@ pub(crate) struct Settings {
     pub database_bytes: Option<u64>,
     pub trusted_proxies: Vec<wade_net::IpNet>,
     pub metrics_listen: Option<SocketAddr>,
+    pub ban_lists: Vec<ruma::OwnedRoomId>,
+    pub written: Written,
 }
 
 #[derive(Debug)]
@@ -129,6 +137,11 @@ impl Settings {
         self.federation.conduct.well_known.as_ref().unwrap_or(&self.server_name).host()
     }
 
+    pub(crate) fn chosen_ban_lists(&self) -> wade_admin::ChosenLists {
+        let spared = self.federation.conduct.notaries.iter().chain([&self.server_name]);
+        wade_admin::ChosenLists { rooms: self.ban_lists.clone(), spared: spared.cloned().collect() }
+    }
+
     /// Every name by which the federation listener is reached.
     fn public_hosts(&self) -> BTreeSet<String> {
         let for_clients = self.client_public_url.as_ref().filter(|_| self.federation.serve_clients);
@@ -151,8 +164,12 @@ impl Settings {
         };
         let memory_mib: Option<std::num::NonZeroU32> = source.take("limits.memory_mib")?;
         let servers = servers::read(&mut source, server_name.as_deref())?;
+        let ban_lists = servers::ban_lists(&mut source)?;
         let federation = Federation::read(&mut source, servers, rate_limits)?;
         let has_public_directory = source.take("rooms.public_directory")?.unwrap_or(false);
+        let finds_all_local_users = source.take("user_directory.all_local_users")?.unwrap_or(false);
+        let support = read_support(&mut source)?;
+        let min_password_length = source.take("registration.min_password_length")?.unwrap_or(0);
         let first_rooms = source.take("registration.join_rooms")?.unwrap_or_default();
         let has_acme = source.take("acme.enabled")?.unwrap_or(false);
         let acme_directory: Option<String> = source.take("acme.directory")?;
@@ -178,6 +195,7 @@ impl Settings {
         }
         let room_version: String =
             source.take("rooms.default_version")?.unwrap_or_else(|| "12".into());
+        let follows_upgrades = source.take("rooms.follow_upgrades")?.unwrap_or(false);
         let max_members_for_browsers =
             source.take("rooms.max_members_for_browsers")?.unwrap_or(20_000);
         let wait_s: u16 = source.take("rooms.partial_state_wait_s")?.unwrap_or(55);
@@ -235,10 +253,14 @@ impl Settings {
                 .collect::<Result<_>>()?,
             media,
             retention,
+            follows_upgrades,
             default_room_version: room_version
                 .parse()
                 .context("wrong value for `rooms.default_version`")?,
             has_public_directory,
+            finds_all_local_users,
+            support,
+            min_password_length,
             first_rooms,
             partial_state_wait: Duration::from_secs(wait_s.into()),
             max_members_for_browsers,
@@ -256,6 +278,8 @@ impl Settings {
                 ],
             },
             metrics_listen,
+            ban_lists,
+            written: source.written.clone(),
         };
         if has_acme {
             ensure!(
@@ -275,7 +299,7 @@ impl Federation {
     /// `None` if only half of the TLS pair is there.
     fn read(
         source: &mut Source,
-        servers: ServerAcl,
+        servers: Blocklist,
         rate_limits: RateLimits,
     ) -> Result<Option<Self>> {
         let listen = source.take("federation.listen")?;
@@ -289,7 +313,7 @@ impl Federation {
             allow_ips: allow_ips.into_iter().map(|range| range.0).collect(),
             hosts: source.take("federation.hosts")?.unwrap_or_default(),
             name_servers: source.take("federation.name_servers")?.unwrap_or_default(),
-            servers: servers.into(),
+            servers,
             network: None,
         };
         let wait_ms: u32 = source.take("federation.catch_up_wait_ms")?.unwrap_or(1500);
@@ -359,6 +383,32 @@ fn read_url(source: &mut Source, name: &'static str) -> Result<Option<String>> {
         "wrong value for `{name}`: it must have no space, `?` or `#`"
     );
     Ok(Some(url.to_owned()))
+}
+
+fn read_support(source: &mut Source) -> Result<Support> {
+    let email = source.take::<String>("support.email")?.map(|it| it.trim().to_owned());
+    let is_address = |text: &String| {
+        let has_both_parts =
+            text.split_once('@').is_some_and(|(name, host)| !name.is_empty() && host.contains('.'));
+        has_both_parts && !text.contains(|it: char| it.is_whitespace() || "<>:".contains(it))
+    };
+    ensure!(
+        email.iter().all(is_address),
+        "wrong value for `support.email`: write it like abuse@example.org"
+    );
+    let page = source.take::<String>("support.page")?.map(|it| it.trim().to_owned());
+    let is_page =
+        |text: &String| Url::parse(text).is_ok_and(|it| ["http", "https"].contains(&it.scheme()));
+    ensure!(
+        page.iter().all(is_page),
+        "wrong value for `support.page`: it must begin with https:// or http://"
+    );
+    let matrix_id =
+        source.take::<String>("support.matrix_id")?.map(|it| it.trim().try_into()).transpose();
+    let matrix_id = matrix_id
+        .ok()
+        .context("wrong value for `support.matrix_id`: write it like @admin:example.org")?;
+    Ok(Support { email, matrix_id, page })
 }
 
 /// A folder is made if it is missing, so nothing else would show a slip in its name.

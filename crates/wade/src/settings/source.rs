@@ -1,7 +1,7 @@
 //! Settings as the operator wrote them: a file, with the environment laid on top.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
 };
 
@@ -19,6 +19,22 @@ pub(super) struct Source {
     folder: PathBuf,
     variables: BTreeMap<String, String>,
     known: Vec<&'static str>,
+    pub(super) written: Written,
+}
+
+/// Where the settings came from, and the text of each that was set.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Written {
+    pub file: Option<PathBuf>,
+    texts: BTreeMap<&'static str, String>,
+}
+
+impl Written {
+    /// The names of the settings that `other` has otherwise.
+    pub(crate) fn differences(&self, other: &Self) -> BTreeSet<&'static str> {
+        let names = self.texts.keys().chain(other.texts.keys()).copied();
+        names.filter(|name| self.texts.get(name) != other.texts.get(name)).collect()
+    }
 }
 
 impl Source {
@@ -32,6 +48,7 @@ impl Source {
             folder: file.and_then(Path::parent).map(Path::to_owned).unwrap_or_default(),
             variables: ours.collect(),
             known: Vec::new(),
+            written: Written { file: file.map(Path::to_owned), ..Written::default() },
         })
     }
 
@@ -45,6 +62,9 @@ impl Source {
             None => self.file.remove(name),
         };
         let variable = variable_for(name);
+        let text =
+            self.variables.get(&variable).cloned().or(in_file.as_ref().map(Value::to_string));
+        self.written.texts.extend(text.map(|text| (name, text)));
         let (origin, parsed) = match (self.variables.remove(&variable), in_file) {
             (Some(text), _) => (variable.as_str(), parse_variable(&text)),
             (None, Some(value)) => (name, as_meant(value)),

@@ -214,3 +214,16 @@ async fn the_directory_is_closed_to_anonymous_readers_unless_the_operator_opens_
     server.set("rooms.public_directory", true).crash_and_restart().await;
     assert_eq!(texts(&server.client().get("/publicRooms").await.ok()["chunk"], "/room_id"), [room]);
 }
+
+#[tokio::test]
+async fn the_directory_shows_a_change_in_a_room_that_it_has_listed_before() {
+    let server = World::new().wade().await;
+    let ada = server.user("ada").await;
+    let room = ada.create_room(json!({ "visibility": "public", "name": "Lobby" })).await;
+    let names = async || texts(&ada.get("/publicRooms").await.ok()["chunk"], "/name");
+    assert_eq!(names().await, ["Lobby"]);
+    let name = ada.set_state(&room, "m.room.name", json!({ "name": "Rude" })).await;
+    assert_eq!(names().await, ["Rude"]);
+    ada.put(&format!("/rooms/{room}/redact/{}/1", escape(&name)), json!({})).await.ok();
+    assert_eq!(names().await, [""; 0]);
+}

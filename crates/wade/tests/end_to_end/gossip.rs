@@ -5,7 +5,7 @@
 use futures_util::{StreamExt, future::join_all, stream};
 use ruma::api::federation::event::get_event;
 use serde_json::{Value, json};
-use wade_protocol::gossip::{Request, Role};
+use wade_protocol::gossip::{Format, Request, Role};
 
 use crate::{
     harness::{Puppet, Speaks, World, escape, eventually},
@@ -85,6 +85,27 @@ async fn events_reach_everybody_without_a_push_and_still_do_when_half_the_relays
 }
 
 #[tokio::test]
+async fn a_stream_is_packed_only_for_a_reader_that_asks() {
+    let scene = Scene::new(1, &[]).await;
+    let hub = &scene.members[0];
+    for (format, start) in [(Format::Json, "data: pdu {"), (Format::Packed, "data: p ")] {
+        let request = Request::new(scene.room.parse().unwrap(), Role::Guest).asking_for(format);
+        let reader = scene.puppet().await;
+        let mut stream = reader.listen(hub.name(), request).await;
+        let mut read = stream.chunk().await.unwrap().unwrap().to_vec();
+        hub.user.say(&scene.room, "Mark my words").await;
+        let line = loop {
+            let text = String::from_utf8_lossy(&read).into_owned();
+            if let Some(line) = text.lines().find(|line| line.contains("Mark my words")) {
+                break line.to_owned();
+            }
+            read.extend(stream.chunk().await.unwrap().unwrap());
+        };
+        assert!(line.starts_with(start), "{line}");
+    }
+}
+
+#[tokio::test]
 async fn behind_proxies_that_pass_no_stream_on_events_are_pushed_to_everybody() {
     let scene = Scene::new(6, &[STREAMS]).await;
     scene.members[5].server.logs("with no neighbours").await;
@@ -113,6 +134,33 @@ async fn a_server_that_is_kicked_hears_of_it_and_of_nothing_later() {
         let request = Request::new(room.parse().unwrap(), Role::Guest);
         assert_eq!(impostor.ask(member.name(), request).await.status, 403);
     }
+}
+
+#[tokio::test]
+async fn a_stream_ends_when_the_operator_denies_its_reader() {
+    let world = World::new();
+    let [(ours, our_gate), (theirs, their_gate)] = [(); 2].map(|()| {
+        let (mut server, gate) = world.behind_a_gate(Speaks::Wade);
+        server.set("federation.relay_above", 0).set("federation.push_to_all_up_to", 0);
+        (server, gate)
+    });
+    let mut home = Member::of(ours.started().await, our_gate).await;
+    let reader = Member::of(theirs.on_another_host().started().await, their_gate).await;
+    let room = home.user.create_public_room().await;
+    reader.user.join(&room, home.name()).await;
+    converge(&reader.user, &home.user, &room).await;
+    for gate in [&home.gate, &reader.gate] {
+        [ROUNDS, PUSHES].into_iter().for_each(|pattern| gate.hold(pattern));
+    }
+    reader.user.sees(&room, &home.user.say(&room, "Before").await).await;
+
+    home.server.set("federation.denied_servers", ["localhost"]).reload().await;
+    home.user.say(&room, "After").await;
+
+    let asked = || home.gate.requests().iter().filter(|it| it.contains(STREAMS)).count();
+    let so_far = asked();
+    eventually("it asks for a new stream", async || (asked() > so_far).then_some(())).await;
+    assert_eq!(reader.user.history(&room).await, ["Before"]);
 }
 
 #[tokio::test]

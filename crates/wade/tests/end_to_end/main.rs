@@ -12,6 +12,7 @@ mod directory;
 mod disks;
 mod encryption;
 mod ephemeral;
+mod exporting;
 mod finding;
 mod gossip;
 mod harness;

@@ -1,65 +1,14 @@
 //! Inside each crate, the top-level modules depend on each other in one direction only.
 //! Between crates, Cargo sees to that.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    path::Path,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use petgraph::{algo::tarjan_scc, graphmap::DiGraphMap};
-use syn::{
-    ItemMod, ItemUse, UseTree,
-    visit::{self, Visit},
+
+use crate::{
+    assert_none, files, root, short,
+    sources::{Paths, Source, sources_in},
 };
-
-use crate::{assert_none, files, read, root, short};
-
-/// The paths that a file names outside its tests, each as its segments.
-#[derive(Default)]
-struct Paths(Vec<Vec<String>>);
-
-impl Paths {
-    fn of(source: &str) -> Vec<Vec<String>> {
-        let mut paths = Self::default();
-        paths.visit_file(&syn::parse_file(source).expect("it compiles"));
-        paths.0
-    }
-
-    fn add_tree(&mut self, mut path: Vec<String>, tree: &UseTree) {
-        match tree {
-            UseTree::Path(it) => {
-                path.push(it.ident.to_string());
-                self.add_tree(path, &it.tree);
-            }
-            UseTree::Name(syn::UseName { ident })
-            | UseTree::Rename(syn::UseRename { ident, .. }) => {
-                path.push(ident.to_string());
-                self.0.push(path);
-            }
-            UseTree::Glob(_) => self.0.push(path),
-            UseTree::Group(it) => it.items.iter().for_each(|it| self.add_tree(path.clone(), it)),
-        }
-    }
-}
-
-impl Visit<'_> for Paths {
-    fn visit_item_use(&mut self, item: &ItemUse) {
-        self.add_tree(Vec::new(), &item.tree);
-    }
-
-    fn visit_path(&mut self, path: &syn::Path) {
-        self.0.push(path.segments.iter().map(|segment| segment.ident.to_string()).collect());
-        visit::visit_path(self, path);
-    }
-
-    fn visit_visibility(&mut self, _: &syn::Visibility) {}
-
-    fn visit_item_mod(&mut self, module: &ItemMod) {
-        if module.ident != "tests" {
-            visit::visit_item_mod(self, module);
-        }
-    }
-}
 
 /// The name in the crate's root that `path` goes through, when it is written `depth` modules down.
 fn name_in_root(path: &[String], depth: usize) -> Option<&String> {
@@ -70,8 +19,8 @@ fn name_in_root(path: &[String], depth: usize) -> Option<&String> {
     }
 }
 
-/// Describes each cycle in a crate, given its files as their module paths and their text.
-fn cycles(sources: &[(Vec<String>, String)]) -> Vec<String> {
+/// Describes each cycle in a crate.
+fn cycles(sources: &[Source]) -> Vec<String> {
     let is_root = |module: &[String]| matches!(module, [name] if name == "lib" || name == "main");
     let (roots, modules): (Vec<_>, Vec<_>) = sources.iter().partition(|(path, _)| is_root(path));
 
@@ -101,16 +50,6 @@ fn cycles(sources: &[(Vec<String>, String)]) -> Vec<String> {
         Vec::from_iter(BTreeSet::from_iter(edges.map(|(_, _, example)| &**example))).join("\n    ")
     };
     tarjan_scc(&graph).into_iter().filter(|cycle| cycle.len() > 1).map(describe).collect()
-}
-
-fn sources_in(src: &Path) -> Vec<(Vec<String>, String)> {
-    let source = |file: &Path| {
-        let path = file.strip_prefix(src).ok()?.with_extension("");
-        let names = path.iter().map(|name| name.to_string_lossy().into_owned());
-        let module = Vec::from_iter(names.filter(|name| name != "mod"));
-        module.iter().all(|name| name != "tests").then(|| (module, read(file)))
-    };
-    files(src, "rs").iter().filter_map(|file| source(file)).collect()
 }
 
 #[test]

@@ -2,13 +2,18 @@
 //! its documents point at things that exist.
 
 mod cited_tests;
+mod engine_shape;
 mod import_cycles;
 mod licences;
 mod links;
 mod lints;
+mod merges;
 mod orphans;
 mod packed_types;
+mod saved_fields;
+mod sources;
 mod tasks;
+mod version;
 
 use std::{
     fs,

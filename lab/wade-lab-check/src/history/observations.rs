@@ -273,6 +273,20 @@ pub struct Audit {
     pub taken_in_meanwhile: usize,
     /// The events that `/messages` showed.
     pub shown: IdSet,
+    #[serde(default)]
+    pub scroll: Scroll,
     /// The further events that it served over federation.
     pub served: IdSet,
+}
+
+/// How an [`Audit`]'s requests for `/messages` went.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Scroll {
+    #[default]
+    Whole,
+    /// A page failed, and came when it was asked for again.
+    Resumed(Failure),
+    /// A page never came, so what lies behind it is unknown.
+    CutShort(Failure),
 }

@@ -9,7 +9,7 @@ use super::{
     streams::Stream,
 };
 use crate::{
-    history::{Failure, FaultKind, Id, ServerKind, Stage},
+    history::{Failure, FaultKind, Id, Scroll, ServerKind, Stage},
     oracle::{Ix, Verdict},
 };
 
@@ -110,6 +110,9 @@ fn judge_server(case: &Case, streams: &[Stream], server: &str, findings: &mut Fi
     };
     if let Some(failure) = holdings.audit.state.as_ref().err().filter(|failure| !excused(failure)) {
         findings.doubt(format!("{server} did not give its final state: {failure}"));
+    }
+    if let Scroll::Resumed(failure) | Scroll::CutShort(failure) = &holdings.audit.scroll {
+        findings.doubt(format!("{server} failed to give a page of its history: {failure}"));
     }
     if let Some(ix) =
         holdings.shown.iter().map(Ix).find(|&ix| case.oracle.verdict(ix) == Verdict::Pending)

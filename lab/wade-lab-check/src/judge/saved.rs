@@ -18,7 +18,7 @@ use super::{
     visibility::Visibility,
 };
 use crate::{
-    history::{Recovery, ServerKind, Time},
+    history::{Recovery, Scroll, ServerKind, Time},
     oracle::{Ix, Verdict},
 };
 
@@ -146,8 +146,13 @@ fn judge_showing(
         due.retain(|&ix| holdings.hides(ix));
         if !due.is_empty() {
             let events = some_of(&due, |&ix| graph.describe(ix));
-            findings
-                .violation(Saved, format!("{server} holds and does not show the honest {events}"));
+            let complaint = match &holdings.audit.scroll {
+                Scroll::CutShort(failure) => format!(
+                    "{server}'s history ends with {failure}, short of the honest {events} that it holds"
+                ),
+                _ => format!("{server} holds and does not show the honest {events}"),
+            };
+            findings.violation(Saved, complaint);
         }
     }
 }

@@ -56,6 +56,15 @@ fn a_server_that_withholds_its_final_state_fails_the_run() {
 }
 
 #[test]
+fn a_failed_page_of_history_fails_the_run_though_nothing_is_seen_to_be_missing() {
+    for scroll in [Scroll::Resumed, Scroll::CutShort] {
+        let mut story = Story::honest();
+        story.audits[FAR].scroll = scroll(refusal(500, "M_UNKNOWN"));
+        story.assert_doubted("far failed to give a page of its history: 500");
+    }
+}
+
+#[test]
 fn a_server_that_no_client_followed_fails_the_run() {
     let mut story = Story::honest();
     story.syncs[FAR].truncate(1);

@@ -156,6 +156,16 @@ fn an_honest_message_that_is_held_and_hidden_is_caught() {
 }
 
 #[test]
+fn a_message_behind_a_page_that_never_came_is_blamed_on_that_page() {
+    let mut story = Story::honest();
+    let id = story.id("second");
+    listed(&mut story.audits[NEWCOMER].shown).retain(|&shown| shown != id);
+    listed(&mut story.audits[NEWCOMER].served).push(id);
+    story.audits[NEWCOMER].scroll = Scroll::CutShort(refusal(500, "M_UNKNOWN"));
+    story.assert_breaks(Saved, "newcomer's history ends with 500 M_UNKNOWN");
+}
+
+#[test]
 fn a_message_that_is_only_in_history_and_behind_no_gap_is_caught() {
     let mut story = Story::honest();
     let events = vec![story.id("second")];

@@ -163,6 +163,7 @@ impl Story {
                 at: ms(30_000),
                 state: Ok(IdSet::Listed(self.room.ids())),
                 shown: IdSet::Listed(shown.copied().collect()),
+                scroll: Scroll::Whole,
                 served: IdSet::Listed(vec![topic]),
             });
             syncs.push((

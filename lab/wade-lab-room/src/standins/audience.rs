@@ -8,12 +8,13 @@ use super::Layout;
 use crate::{
     Fate, Room,
     graph::{Ancestry, Position},
+    server::Rank,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Destination {
     Real(OwnedServerName),
-    /// A stand-in that takes events for the whole of another shard.
+    /// A stand-in that takes one origin's events for the whole of another shard.
     Shard(OwnedServerName),
 }
 
@@ -30,7 +31,9 @@ pub(super) struct Audience {
     /// The real servers among them, each with the event that brought it in.
     real: BTreeMap<OwnedServerName, Position>,
     played_or_dead: HashSet<OwnedServerName>,
-    other_shards: Vec<OwnedServerName>,
+    /// The living stand-ins of each. They share the origins out, or one thread would take all the events
+    /// of the room, and fall behind with every stand-in that it plays (journal/starved-servers.md).
+    other_shards: Vec<Vec<OwnedServerName>>,
     is_light: bool,
 }
 
@@ -41,14 +44,17 @@ impl Audience {
             servers().partition(|server| server.fate == Fate::Alive && !layout.plays(&server.name));
         let other_shards = (layout.shards.iter().enumerate())
             .filter(|&(number, _)| number != shard)
-            .filter_map(|(_, played)| {
-                servers().find(|it| it.fate == Fate::Alive && played.contains_key(&it.name))
+            .map(|(_, played)| {
+                let living = servers().filter(|it| it.fate == Fate::Alive);
+                Vec::from_iter(
+                    living.map(|it| it.name.clone()).filter(|it| played.contains_key(it)),
+                )
             });
         Self {
             joined: servers().map(|server| (server.name.clone(), server.members.len())).collect(),
             real: real.iter().map(|server| (server.name.clone(), Position::default())).collect(),
             played_or_dead: others.iter().map(|server| server.name.clone()).collect(),
-            other_shards: other_shards.map(|server| server.name.clone()).collect(),
+            other_shards: other_shards.filter(|living| !living.is_empty()).collect(),
             is_light: !layout.gossip_hosts.is_empty(),
         }
     }
@@ -79,9 +85,12 @@ impl Audience {
     }
 
     /// As among plain servers, a newcomer gets only the events that descend from its join.
-    pub(super) fn of(&self, ancestry: &Ancestry) -> Vec<Destination> {
+    pub(super) fn of(&self, ancestry: &Ancestry, origin: Rank) -> Vec<Destination> {
         let real = self.real.iter().filter(|&(_, &join)| !self.is_light && ancestry.contains(join));
         let real = real.map(|(name, _)| Destination::Real(name.clone()));
-        real.chain(self.other_shards.iter().cloned().map(Destination::Shard)).collect()
+        // Ranks are dealt to the shards in turn.
+        let nth = origin.0 / (self.other_shards.len() + 1);
+        let shards = self.other_shards.iter().map(|living| living[nth % living.len()].clone());
+        real.chain(shards.map(Destination::Shard)).collect()
     }
 }

@@ -6,7 +6,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures_util::{FutureExt, future::BoxFuture};
+use futures_util::{
+    FutureExt,
+    future::{BoxFuture, OptionFuture},
+};
 use parking_lot::{Mutex, RwLock};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use quick_cache::sync::Cache;
@@ -17,7 +20,7 @@ use ruma::{
 };
 use serde::Deserialize;
 use serde_json::value::{RawValue, to_raw_value};
-use tokio::time::sleep;
+use tokio::{sync::Semaphore, time::sleep};
 use wade_lab_check::history::{Delivery, Recorder};
 
 use super::{
@@ -29,12 +32,16 @@ use super::{
     short,
     tally::Counter,
 };
-use crate::{Call, FederationClient, pdu::Id};
+use crate::{Call, FederationClient, pdu::Id, server::Rank};
 
 /// Nearly every missing parent is merely on its way, and comes within this time.
 const GRACE: Duration = Duration::from_millis(500);
 /// The wait doubles after each, so the last is made after about four minutes.
 const FETCH_ATTEMPTS: u32 = 9;
+
+/// For what other shards' events cite. A shard that is behind lacks a parent of nearly each, and would
+/// only fall further behind by asking for them all.
+pub(super) const FETCHES_FROM_SHARDS: usize = 8;
 
 pub(super) const REMEMBERED: usize = 4096;
 
@@ -47,6 +54,9 @@ pub(super) struct Intake {
     pub(super) arrears: Mutex<Arrears>,
     /// Those of every shard.
     pub(super) stand_ins: HashSet<OwnedServerName>,
+    /// The living one of this shard at which the others' events begin to spread, whoever takes them.
+    pub(super) busiest: Option<Rank>,
+    pub(super) fetches_from_shards: Semaphore,
     pub(super) replica: Arc<RwLock<Replica>>,
     pub(super) keyring: Arc<Keyring>,
     pub(super) client: Arc<FederationClient>,
@@ -173,7 +183,8 @@ impl Intake {
         if let Some(index) = self.replica.read().graph.find(event.id) {
             return Admission::Held(index);
         }
-        let admission = self.replica.write().admit(Arc::unwrap_or_clone(event), via.to.rank);
+        let at = self.busiest.filter(|_| self.stand_ins.contains(&via.from)).unwrap_or(via.to.rank);
+        let admission = self.replica.write().admit(Arc::unwrap_or_clone(event), at);
         if let Admission::Waiting(missing) = &admission {
             for &id in missing {
                 via.to.tasks.spawn(self.clone().pursue(id, via.clone(), wait));
@@ -187,10 +198,16 @@ impl Intake {
         async move {
             sleep(wait).await;
             for attempt in 1..=FETCH_ATTEMPTS {
+                let is_from_a_shard = self.stand_ins.contains(&via.from);
+                let turn = is_from_a_shard.then(|| self.fetches_from_shards.acquire());
+                let turn = OptionFuture::from(turn).await;
                 if !self.replica.read().lacks(id) {
                     return;
                 }
-                if let Some(event) = self.fetch(id, &via).await {
+                // Boxed, so that the many that only wait are small.
+                let fetched = Box::pin(self.fetch(id, &via)).await;
+                drop(turn);
+                if let Some(event) = fetched {
                     self.owe_if_real(&event, &via);
                     self.record_delivery(&via.to, &[id]);
                     // Its own parents are older still, and have had their time to come.

@@ -34,7 +34,10 @@ use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use ruma::{OwnedEventId, OwnedServerName, ServerName, UserId};
-use tokio::{runtime::Handle, sync::watch};
+use tokio::{
+    runtime::Handle,
+    sync::{Semaphore, watch},
+};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use wade_lab_check::history::{Impersonation, Recorder};
 
@@ -59,7 +62,8 @@ pub use self::{
 };
 use crate::{
     Authority, Caller, CertificateError, Fate, FederationClient, Key, Room, Sockets, StateEntry,
-    graph::draft::Draft, server::Rank,
+    graph::draft::Draft,
+    server::{Rank, Server},
 };
 
 /// One shard's running stand-ins. Dropping it stops them.
@@ -135,10 +139,13 @@ impl StandIns {
             LightOrigins::new(&layout.gossip_hosts, recorder.clone(), counter.clone());
         let outbox =
             Arc::new(Outbox::new(client.clone(), light_origins, recorder.clone(), counter.clone()));
+        let is_ours_and_alive = |it: &Server| it.fate == Fate::Alive && own.contains_key(&it.name);
         let intake = Arc::new(Intake {
             verified: Cache::new(intake::REMEMBERED),
             arrears: Default::default(),
             stand_ins: layout.servers().cloned().collect(),
+            busiest: room.servers().iter().position(is_ours_and_alive).map(Rank),
+            fetches_from_shards: Semaphore::new(intake::FETCHES_FROM_SHARDS),
             replica: replica.clone(),
             keyring: keyring.clone(),
             client: client.clone(),

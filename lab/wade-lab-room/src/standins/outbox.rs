@@ -133,10 +133,7 @@ impl Outbox {
             let sent = self.recorder.now();
             match self.attempt(from, to, Call::put(&uri, &body)).await {
                 Ok(verdicts) => break (sent, verdicts),
-                Err(why) => {
-                    let why = format!("sending to {}: {why}", to.name());
-                    self.counter.complain(|tally| &mut tally.retries, why);
-                }
+                Err(_) => self.counter.count(|tally| &mut tally.retries),
             }
             sleep(wait).await;
             wait = LONGEST_RETRY.min(wait * 2);

@@ -84,11 +84,11 @@ impl Replica {
     }
 
     /// An event ready to be pushed, and everybody who should get it.
-    pub(super) fn outgoing(&self, index: Index) -> (Outgoing, Vec<Destination>) {
+    pub(super) fn outgoing(&self, index: Index, origin: Rank) -> (Outgoing, Vec<Destination>) {
         let node = &self.graph[index].node;
         (
             Outgoing { id: node.id, pdu: self.pdus[index.0].clone() },
-            self.audience.of(&node.ancestry),
+            self.audience.of(&node.ancestry, origin),
         )
     }
 
@@ -148,7 +148,7 @@ impl Replica {
         rng: &mut impl Rng,
     ) -> (Outgoing, Vec<Destination>) {
         let proposal = self.graph.propose(draft, by.rank, now(), rng);
-        let mut audience = self.audience.of(&proposal.parents.ancestry);
+        let mut audience = self.audience.of(&proposal.parents.ancestry, by.rank);
         audience.retain(|destination| matches!(destination, Destination::Real(_)));
         let mut unsigned = proposal.pdu.hash(&self.graph.rules.redaction);
         (Outgoing { id: unsigned.id, pdu: unsigned.sign(key) }, audience)

@@ -30,7 +30,7 @@ pub struct Tally {
     pub invalid: u64,
     /// Received events that the authorization rules refused.
     pub rejected: u64,
-    /// The latest reason given for any of the refusals and failures above.
+    /// The latest reason given for any of the refusals above, but for retries, which would drown them.
     pub last_complaint: Option<String>,
 }
 

@@ -214,7 +214,7 @@ impl Stage {
     }
 
     fn send_out(&self, index: Index, home: &Arc<StandIn>, due: Instant) {
-        let (event, audience) = self.replica.read().outgoing(index);
+        let (event, audience) = self.replica.read().outgoing(index, home.rank);
         let Outgoing { id, pdu } = &event;
         self.recorder.pdu(short(*id), serde_json::from_slice(pdu).expect("held events parse"));
         let (server, due) =

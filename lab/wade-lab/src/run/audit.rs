@@ -11,8 +11,8 @@ use ruma::{CanonicalJsonObject, signatures::content_hash};
 use serde::Deserialize;
 use wade_lab_check::history::{Audit, Id};
 
-use super::{Lab, ledger::Unseen, retention};
-use crate::{client::User, machines::Machines, node::Node};
+use super::{Lab, ledger::Unseen, retention, scroll::page_back};
+use crate::{machines::Machines, node::Node};
 
 /// Each answer to `/state` is tens of megabytes at full size.
 const SERVERS_AT_ONCE: usize = 16;
@@ -112,7 +112,8 @@ async fn audit_server(
     // No new event is dropped, so if it still lacks the rest, it held the same ones throughout.
     let rest = events.iter().filter(|id| lacking.contains(&Id::of(id)));
     let taken_in_meanwhile = served(lab, node, rest).await.len();
-    let shown = &page_back(&user, events).await - &lacking;
+    let (shown, scroll) = page_back(async |from| user.messages(from).await, events).await;
+    let shown = &shown - &lacking;
     let is_open =
         |id: &&String| [&shown, &early, &lacking].iter().all(|set| !set.contains(&Id::of(id)));
     // Whether what a sync showed was allowed to expire is for the checker to say.
@@ -128,6 +129,7 @@ async fn audit_server(
         contents,
         taken_in_meanwhile,
         shown: recorder.set(shown),
+        scroll,
         served,
     }
 }
@@ -145,19 +147,4 @@ pub(super) async fn served(
     };
     let answers = stream::iter(events).map(whole).buffer_unordered(EVENTS_AT_ONCE);
     answers.filter_map(std::future::ready).collect().await
-}
-
-/// The run's events in `/messages`, as far back as the first page that has none.
-async fn page_back(user: &User, events: &BTreeSet<String>) -> HashSet<Id> {
-    let (mut shown, mut from) = (HashSet::new(), None);
-    while let Ok(page) = user.messages(from.as_deref()).await {
-        let before = shown.len();
-        let ours = page.chunk.iter().filter(|event| events.contains(&event.event_id));
-        shown.extend(ours.filter(|event| event.has_content()).map(|event| Id::of(&event.event_id)));
-        from = page.end;
-        if from.is_none() || shown.len() == before {
-            break;
-        }
-    }
-    shown
 }

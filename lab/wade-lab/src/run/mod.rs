@@ -18,6 +18,7 @@ mod peer;
 mod plain_failure;
 mod retention;
 mod retry;
+mod scroll;
 mod setup;
 mod side_room;
 mod sockets;

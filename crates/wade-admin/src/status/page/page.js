@@ -101,12 +101,17 @@ function badge(room) {
 }
 
 function roomRows(room) {
+  const servers = number(room.servers);
+  const isComparable = room.servers > 1 && room.local_members > 0 && !room.is_partial;
+  const link = { href: "#comparison", title: "Which lag or differ?", "data-room": room.room_id, "data-title": title(room) };
   const row = make(
     "tr",
     withAttributes(make("td", title(room)), { title: room.room_id }),
     make("td", badge(room)),
     make("td.number", number(room.members), room.is_partial && make("span.quiet", " so far")),
-    [room.local_members, room.servers, room.pending_events].map((n) => make("td.number", number(n))),
+    make("td.number", number(room.local_members)),
+    make("td.number", isComparable ? withAttributes(make("a", servers), link) : servers),
+    make("td.number", number(room.pending_events)),
   );
   return room.resync ? [row, resyncRow(room.resync)] : [row];
 }
@@ -119,6 +124,53 @@ function delivery(peer) {
   if (peer.answered_s_ago !== null) return make("td", `answered ${duration(peer.answered_s_ago)} ago`);
   if (peer.by_gossip) return make("td", "by gossip");
   return make("td.quiet", peer.backlog ? "on its way" : "up to date");
+}
+
+function peerRows(peer, isInARoom) {
+  const cells = isInARoom
+    ? [delivery(peer), make("td.number", number(peer.backlog))]
+    : [make("td.quiet", "shares no room"), make("td")];
+  const row = make("tr", make("td", peer.server_name), cells);
+  const isOver = peer.failing_for_s === null && (peer.answered_s_ago ?? Infinity) <= peer.last_error_s_ago;
+  if (peer.last_error === null || isOver) return [row];
+  const error = make("td.detail.quiet", `${duration(peer.last_error_s_ago)} ago: ${peer.last_error}`);
+  return [row, make("tr", withAttributes(error, { colspan: 3 }))];
+}
+
+function comparisonRow({ server_name, verdict, lacks_events, lacks_bans, behind_s, error }) {
+  const bans = lacks_bans > 0 ? `, among them ${count(lacks_bans, "ban")}` : "";
+  const [colour, words] = {
+    differs: ["bad", "has another state"],
+    behind: ["partial", `${duration(behind_s)} behind: lacks ${count(lacks_events, "event")}${bans}`],
+    failed: ["quiet", error],
+    ahead: ["quiet", "has events that we lack"],
+  }[verdict];
+  return make("tr", make("td", server_name), make(`td.${colour}`, words));
+}
+
+// Asks the room's servers a page at a time, until all have been asked or another room is chosen.
+let comparing;
+async function compare({ room, title }) {
+  const [run, lines] = [(comparing = Symbol()), []];
+  const order = ["differs", "behind", "failed", "ahead"];
+  const say = (words) => ($("#comparison-summary").textContent = `${title}: ${words}`);
+  $("#comparison").hidden = false;
+  $("#compared").replaceChildren();
+  say("asking");
+  try {
+    for (let from = 0; from !== undefined; ) {
+      const page = await ask(`/_wade/admin/v1/rooms/${encodeURIComponent(room)}/servers?from=${from}`);
+      if (run !== comparing) return;
+      lines.push(...page.servers);
+      from = page.next_token;
+      const odd = lines.filter((it) => it.verdict !== "level");
+      odd.sort((a, b) => order.indexOf(a.verdict) - order.indexOf(b.verdict) || b.behind_s - a.behind_s);
+      $("#compared").replaceChildren(...odd.map(comparisonRow));
+      say(`${number(lines.length)} of ${number(page.total)} asked, ${number(lines.length - odd.length)} level with us`);
+    }
+  } catch (error) {
+    if (run === comparing) say(error.message);
+  }
 }
 
 function corrections(room) {
@@ -144,8 +196,8 @@ function showStatus({ server_name, version, uptime_s, room_count, rooms, peers, 
   $("#peers-summary").textContent =
     `${number(peers.count)}, of which ${number(peers.failing)} failing` +
     ` and ${number(peers.by_gossip)} reached by gossip`;
-  const peerRow = (it) => make("tr", make("td", it.server_name), delivery(it), make("td.number", number(it.backlog)));
-  $("#peers").replaceChildren(...peers.listed.map(peerRow));
+  const others = peers.others.flatMap((it) => peerRows(it, false));
+  $("#peers").replaceChildren(...others, ...peers.listed.flatMap((it) => peerRows(it, true)));
 
   const made = rooms.flatMap(corrections);
   const none = make("p.quiet", "None. Nothing that users were shown has had to be taken back.");
@@ -180,7 +232,7 @@ async function ask(path, body) {
 function showView() {
   $("#login").hidden = Boolean(sessionStorage.token);
   // It may still have the last admin's figures, so it stays hidden until this session is answered.
-  $("main").hidden = true;
+  $("main").hidden = $("#comparison").hidden = true;
   $("#log-out").hidden = !sessionStorage.token;
 }
 
@@ -239,6 +291,9 @@ $("#sso").addEventListener("click", () => {
   const here = location.origin + location.pathname;
   location = `/_matrix/client/v3/login/sso/redirect?redirectUrl=${encodeURIComponent(here)}`;
 });
+// The rows are made anew every second, which could come between the two halves of a click.
+$("#rooms").addEventListener("pointerdown", ({ target }) => target.dataset.room && compare(target.dataset));
+$("#rooms").addEventListener("keydown", ({ key, target }) => key === "Enter" && target.dataset.room && compare(target.dataset));
 $("#log-out").addEventListener("click", () => logOut(""));
 start();
 

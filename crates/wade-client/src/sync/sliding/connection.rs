@@ -20,7 +20,10 @@ use wade_store::{
 };
 
 use super::{Context, request::Request, saved};
-use crate::{reading::Token, sync::sent_members::SentMembers};
+use crate::{
+    reading::{Flagged, Token},
+    sync::sent_members::SentMembers,
+};
 
 /// Enough for 2,000 devices that each follow a hundred rooms.
 const BYTES_IN_ALL: u64 = 128 << 20;
@@ -32,6 +35,7 @@ pub(super) struct Pos {
     /// The earliest in [`Connection::untold`], which thus outlasts the connection.
     pub untold_after: Option<StreamPosition>,
     pub token: Token,
+    pub flagged: Flagged,
 }
 
 /// What a client's [`Pos`] says beside its token.
@@ -68,7 +72,8 @@ impl Serialize for Pos {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let untold = self.untold_after.map(|after| format!("-{}", after.0)).unwrap_or_default();
         let saved = self.saved.map(|id| format!("_{id}")).unwrap_or_default();
-        serializer.collect_str(&format_args!("{}{saved}{untold}.{}", self.connection, self.token))
+        let Self { connection, token, flagged, .. } = self;
+        serializer.collect_str(&format_args!("{connection}{saved}{untold}.{token}{flagged}"))
     }
 }
 
@@ -132,12 +137,13 @@ impl Connection {
         Ok(())
     }
 
-    pub(super) fn pos(&self, token: Token) -> Pos {
+    pub(super) fn pos(&self, token: Token, flagged: Flagged) -> Pos {
         Pos {
             connection: self.id,
             saved: self.saved,
             untold_after: self.untold.values().min().copied(),
             token,
+            flagged,
         }
     }
 }

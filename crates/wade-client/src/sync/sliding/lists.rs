@@ -66,7 +66,7 @@ impl<'s> Selection<'s> {
         }
         let (user, since) = (&context.request.session.user_id, context.since.map(|it| it.position));
         let mut hidden_stays = BTreeSet::new();
-        for (id, room) in all {
+        for (id, room) in all.iter() {
             hidden_stays.extend(hidden_stay::after(room, user, since)?.map(|_| &**id));
         }
         let has_left = |room: &UserRoom| {
@@ -90,7 +90,8 @@ impl<'s> Selection<'s> {
             let wanted = merged.entry((lists, subscription)).or_insert_with(merge).clone();
             let (is_subscribed, has_hidden_stay) =
                 (subscription.is_some(), hidden_stays.contains(id));
-            (id, Selected { room: &all[id], lists, is_subscribed, has_hidden_stay, wanted })
+            let room = all.get(id).expect("it was found there");
+            (id, Selected { room, lists, is_subscribed, has_hidden_stay, wanted })
         };
         Ok(Self { counts, rooms: lists_by_room.into_iter().map(select).collect() })
     }

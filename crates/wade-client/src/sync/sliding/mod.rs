@@ -36,17 +36,20 @@ use super::{Sources, response::into_body};
 use crate::{reading::Token, session::Session};
 
 pub(crate) async fn sync(
-    (store, poller, connections, sources): (Store, Poller, Connections, Sources),
+    (store, poller, connections, sources): (Store, Poller, Connections, Arc<Sources>),
     session: Session,
     incoming: Incoming,
 ) -> Result<JsonStream> {
     let request = Arc::new(Request::parse(&store, session, &incoming)?);
+    // It keeps one of the connection's buffers.
+    drop(incoming);
     let Session { user_id, device_id, .. } = &request.session;
-    let _syncing = sources.presence.syncing(user_id, device_id, request.presence.clone()).await?;
+    let _syncing =
+        Box::pin(sources.presence.syncing(user_id, device_id, request.presence.clone())).await?;
     if request.pos.is_none() {
         poller.wait_for_catch_up(user_id).await?;
     }
-    let before = connections.recall((&store, &poller), &request).await?;
+    let before = Box::pin(connections.recall((&store, &poller), &request)).await?;
     let (poll, mut seen) =
         (poller.poll(user_id, Some(device_id), request.timeout), request.since());
     // A request that asks for more than the last one may have an answer though nothing has changed.
@@ -61,11 +64,11 @@ pub(crate) async fn sync(
             Ok((is_empty, into_body(response, events)?, snapshot.cursor, after))
         };
         let (is_empty, body, now, mut after) = match may_wait {
-            true => poll.next(seen, read).await?,
+            true => poll.next_or(seen, |rooms| request.flagged.until_one_ends(rooms), read).await?,
             false => poll.now(seen, read).await?,
         };
         if !is_empty || poll.has_expired() {
-            saved::save(&store, &request, &before, &mut after).await;
+            Box::pin(saved::save(&store, &request, &before, &mut after)).await;
             connections.keep(&request, before, after);
             return Ok(body);
         }
@@ -113,19 +116,21 @@ fn answer(
         Context { store, sources, snapshot, request, since: request.since(), ignored, facts };
     let Selection { counts, rooms: selected } = Selection::of(&context, connection)?;
     connection.asked = Some(request.fingerprint());
-    let mut rooms = rooms::results(&context, &selected, connection)?;
+    let mut flagged = request.flagged.clone();
+    let mut rooms = rooms::results(&context, &selected, connection, &mut flagged)?;
     let sticky = rooms.iter_mut().filter(|(_, room)| !room.sticky.is_empty());
     let sticky = sticky.map(|(id, room)| (id.clone(), std::mem::take(&mut room.sticky))).collect();
     let extensions = Extensions::of(&context, &selected, sticky, connection)?;
     let is_empty = rooms.is_empty()
         && extensions.is_empty()
         && connection.counts == counts
+        && flagged == request.flagged
         && connection.unsent_receipts_after.is_none();
 
     let names = request.body.lists.keys().cloned();
     let lists = names.zip(&counts).map(|(name, &count)| (name, ListResult { count })).collect();
     (connection.id, connection.counts) = (rand::random(), counts);
     connection.saved = Some(saved::id_of(connection));
-    let pos = connection.pos(Token::Stream(snapshot.now, snapshot.cursor.memory));
+    let pos = connection.pos(Token::Stream(snapshot.now, snapshot.cursor.memory), flagged);
     Ok((is_empty, Response { pos, txn_id: request.body.txn_id.clone(), lists, rooms, extensions }))
 }

@@ -17,7 +17,7 @@ use super::{
     filters::Filters,
 };
 use crate::{
-    reading::{Token, Unsent},
+    reading::{Flagged, Token, Unsent},
     session::Session,
     sync::ask::MAX_TIMEOUT,
 };
@@ -32,6 +32,7 @@ pub(super) struct Request {
     pub session: Session,
     /// The connection that `pos` names, and how far it has come.
     pub pos: Option<(Resumed, Cursor)>,
+    pub flagged: Flagged,
     /// How far the device has acknowledged its to-device messages.
     pub to_device_since: Option<Received>,
     pub timeout: Duration,
@@ -117,6 +118,7 @@ impl Request {
             .map_err(MatrixError::invalid_param)?;
         let body: Body = incoming.json()?;
         body.require_within_limits()?;
+        let (_, flagged) = Flagged::split_off(params.pos.as_deref().unwrap_or_default());
         let pos = params.pos.map(|pos| Pos::parse(&pos, store)).transpose()?;
         // A token that we do not know acknowledges nothing. The client keeps this one for ever, so
         // refusing it would lock the device out.
@@ -134,6 +136,7 @@ impl Request {
         Ok(Self {
             session,
             pos,
+            flagged,
             to_device_since,
             timeout: Duration::from_millis(timeout).min(MAX_TIMEOUT),
             presence: params.set_presence,

@@ -25,7 +25,7 @@ use super::{
     lists::Selected,
 };
 use crate::{
-    reading::{ClientEvent, Scan, Token, Viewer},
+    reading::{ClientEvent, Flagged, PrevBatch, Scan, Viewer},
     sync::{
         account_data::AccountDataUpdate,
         ask::Ask,
@@ -88,7 +88,7 @@ struct RoomEvents {
     timeline: Vec<TimelineEvent>,
     limited: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
-    prev_batch: Option<Token>,
+    prev_batch: Option<PrevBatch>,
     /// How many of the timeline's events came after `pos`.
     num_live: usize,
     #[serde(
@@ -155,7 +155,8 @@ impl RoomResult {
 struct Visit<'v> {
     selected: &'v Selected<'v>,
     ask: Ask,
-    has_new_counts: bool,
+    /// As in [`Extras`].
+    is_due: bool,
     /// Whether the client may lack messages from before the position that is asked about.
     may_be_behind: bool,
     sent: SentInRoom,
@@ -165,10 +166,11 @@ pub(super) fn results(
     context: &Context,
     selected: &BTreeMap<&RoomId, Selected>,
     connection: &mut Connection,
+    flagged: &mut Flagged,
 ) -> Result<BTreeMap<OwnedRoomId, RoomResult>> {
-    let recounted = recounted(context)?;
-    let visits =
-        selected.values().filter_map(|room| Visit::of(room, context, connection, &recounted));
+    let mut due = recounted(context)?;
+    due.extend(flagged.take_ended(&context.snapshot.rooms).into_iter().map(ToOwned::to_owned));
+    let visits = selected.values().filter_map(|room| Visit::of(room, context, connection, &due));
     let visited =
         context.store.map_in_parallel(visits, |visit| visit.result(context, connection))?;
     let told = BTreeSet::from_iter(visited.iter().flatten().map(|room| &*room.id));
@@ -180,6 +182,9 @@ pub(super) fn results(
         let joined = visited.iter().flatten().filter_map(|room| room.joined.as_ref());
         recipient.advance(&Vec::from_iter(joined.map(|(view, end)| (view, *end))))?;
         for Visited { id, mut result, joined, sent, owed_after } in visited.into_iter().flatten() {
+            if let Some(((view, _), events)) = joined.as_ref().zip(result.events.as_ref()) {
+                flagged.set(view.number(), events.interim_state);
+            }
             let counts = joined.map(|(view, end)| recipient.counts(&view, end)).transpose()?;
             result.counts = counts.map(|counts| counts.total());
             connection.members.set(&id, sent);
@@ -274,7 +279,7 @@ impl<'v> Visit<'v> {
         selected: &'v Selected,
         context: &Context,
         connection: &Connection,
-        recounted: &BTreeSet<OwnedRoomId>,
+        due: &BTreeSet<OwnedRoomId>,
     ) -> Option<Self> {
         let (record, wanted) = (&selected.room.record, &selected.wanted);
         let (id, sent) = (&record.room_id, connection.rooms.get(&record.room_id));
@@ -288,14 +293,14 @@ impl<'v> Visit<'v> {
         let wants_more_events = sent.is_some_and(|it| it.timeline_limit < wanted.timeline_limit)
             && record.membership == Membership::Join
             && !is_gone;
-        let has_new_counts = recounted.contains(id) || sent.is_some_and(|it| it.until.is_some());
+        let is_due = due.contains(id) || sent.is_some_and(|it| it.until.is_some());
         let owed_after = sent.and_then(|sent| sent.owed_after);
         let has_changed = owed_after.or(since).is_none_or(|since| record.position > since)
             || context.snapshot.changed.in_room(id).has(Kind::Events);
         let lacks_sticky_events = sent.is_some_and(|it| !it.has_sticky_events)
             && context.request.body.extensions.sticky_events.is_enabled();
         let wants_more = wants_other_state || wants_more_events || lacks_sticky_events;
-        (has_changed || wants_more || has_new_counts).then(|| {
+        (has_changed || wants_more || is_due).then(|| {
             let since = since.map(|position| Cursor { position, ..Cursor::default() });
             let session = context.request.session.clone();
             let mut ask = Ask::sliding(session, since, wanted.timeline_limit, wanted.state.clone());
@@ -304,22 +309,17 @@ impl<'v> Visit<'v> {
             ask.lacks_sticky_events = lacks_sticky_events;
             let may_be_behind = sent.is_none() && since.is_some();
             let sent = connection.members.in_room(id);
-            Self { selected, ask, has_new_counts, may_be_behind, sent }
+            Self { selected, ask, is_due, may_be_behind, sent }
         })
     }
 
     fn result(self, context: &Context, connection: &Connection) -> Result<Option<Visited>> {
-        let Self {
-            selected: Selected { room, .. },
-            mut ask,
-            has_new_counts,
-            may_be_behind,
-            mut sent,
-        } = self;
+        let Self { selected: Selected { room, .. }, mut ask, is_due, may_be_behind, mut sent } =
+            self;
         if ask.since.is_none() {
             ask.untold_after = connection.untold_after(room, context)?;
         }
-        let extras = |_| Ok(Extras { has_new_counts, ..Extras::default() });
+        let extras = |_| Ok(Extras { is_due, ..Extras::default() });
         let (id, now) = (room.record.room_id.clone(), context.snapshot.now);
         let Some(update) = RoomUpdate::of(room, &ask, now, &context.ignored, &mut sent, extras)?
         else {
@@ -337,8 +337,8 @@ impl<'v> Visit<'v> {
             }
             RoomUpdate::Left(mut entry) | RoomUpdate::LeftMeanwhile(mut entry) => {
                 entry.timeline.limited |= may_be_behind && entry.timeline.prev_batch.is_some();
-                let live = live_events(&entry.timeline, room, context)?;
-                (result.initial, result.events) = (ask.since.is_none(), Some(events(*entry, live)));
+                result.initial = ask.since.is_none();
+                result.events = Some(events(*entry, room, &ask, context)?);
                 if result.initial {
                     result.describe_departure(room, &ask.session.user_id)?;
                 }
@@ -347,31 +347,35 @@ impl<'v> Visit<'v> {
                 result.initial = update.is_new;
                 result.unstable_expanded_timeline = ask.expands_timeline && !update.is_new;
                 result.bump_stamp = bump_stamp(&update, &ask, context)?;
-                let live = live_events(&update.entry.timeline, room, context)?;
                 let JoinedUpdate { mut entry, view, end, .. } = *update;
                 // Without either, the state has not changed.
                 if entry.summary.is_some() || entry.partial_state.is_some() {
                     result.naming = Some(naming(&view, end.state, entry.summary.as_ref())?);
                 }
                 result.sticky = std::mem::take(&mut entry.sticky.0);
-                (result.events, joined) = (Some(events(entry, live)), Some((view, end)));
+                result.events = Some(events(entry, room, &ask, context)?);
+                joined = Some((view, end));
             }
         }
         Ok(Some(Visited { id, result, joined, sent, owed_after }))
     }
 }
 
-fn events(entry: RoomEntry, num_live: usize) -> RoomEvents {
-    RoomEvents {
+fn events(entry: RoomEntry, room: &UserRoom, ask: &Ask, context: &Context) -> Result<RoomEvents> {
+    let num_live = live_events(&entry.timeline, room, context)?;
+    let since = ask.position().or(ask.forgotten_at).filter(|_| entry.timeline.limited);
+    let noticed = since.zip(room.graph.as_ref()).map(|(since, it)| it.view().noticed_from(since));
+    let late_from = noticed.transpose()?.flatten();
+    Ok(RoomEvents {
         required_state: entry.state.into_events(),
         timeline: entry.timeline.events,
         limited: entry.timeline.limited,
-        prev_batch: entry.timeline.prev_batch,
+        prev_batch: entry.timeline.prev_batch.map(|token| PrevBatch { token, late_from }),
         num_live,
         partial_state: entry.partial_state,
         interim_state: entry.interim_state,
         withdrawn: entry.withdrawn,
-    }
+    })
 }
 
 /// How many of the last events of `timeline` came after `pos`.

@@ -19,11 +19,14 @@ use tokio::{
     sync::Notify,
     time::{self, Instant},
 };
-use wade_rooms::{Lag, Result, Room, View};
+use wade_rooms::{Lag, Result, Room, SpoolFront, View};
 use wade_store::rooms::{SpoolKey, Spooled};
 use wade_tasks::{Backoff, spawn_worker};
 
-use super::{Charges, NEAR};
+use super::{
+    Charges, NEAR,
+    strain::{REST_FOR_EACH_PART, Strain},
+};
 
 /// A few hundredths of a second of the writer's time, for which our users' sends may have to wait.
 const PAGE: usize = 256;
@@ -59,6 +62,7 @@ pub(super) struct Feeder {
     reach: AtomicU64,
     /// How many transactions the room is still working on, though their time is up.
     overdue: AtomicUsize,
+    strain: Mutex<Strain>,
     cursor: Mutex<Cursor>,
     added: Notify,
     started: Once,
@@ -114,12 +118,14 @@ struct Offered {
     taken: usize,
     refused: usize,
     is_page_full: bool,
+    /// Until the room had looked at them.
+    took: Duration,
 }
 
 impl Feeder {
     pub(super) fn new(room: Room, usage: Charges) -> Self {
-        let (reach, overdue, cursor, added) = Default::default();
-        Self { room, usage, reach, overdue, cursor, added, started: Once::new() }
+        let (reach, overdue, strain, cursor, added) = Default::default();
+        Self { room, usage, reach, overdue, strain, cursor, added, started: Once::new() }
     }
 
     /// Events from `first` to `last` have been spooled.
@@ -157,7 +163,11 @@ impl Feeder {
     }
 
     pub(super) fn is_room_slow(&self) -> bool {
-        self.overdue.load(Ordering::Relaxed) > 0
+        self.overdue.load(Ordering::Relaxed) > 0 || self.is_strained()
+    }
+
+    pub(super) fn is_strained(&self) -> bool {
+        self.strain.lock().lasts_until(Instant::now()).is_some()
     }
 
     pub(super) async fn count_as_slow_during<T>(
@@ -203,18 +213,22 @@ impl Feeder {
             if pending_at_refusal.is_some_and(|then| pending < then / 2) {
                 break;
             }
-            let Offered { taken, mut refused, is_page_full } =
+            let Offered { taken, mut refused, is_page_full, took } =
                 self.offer(Portion::WithinReach).await;
             if taken >= FIRST_BEYOND_REACH {
-                (beyond_reach, due) = (FIRST_BEYOND_REACH, Instant::now() + TIME_TO_SEARCH);
                 // Otherwise they lack what nobody is pushing, and the search for that must not be put off.
                 let have_most_passed = status.borrow().pending < pending + taken / 2;
                 if have_most_passed && pending < PAGE || self.are_queues_coming() {
                     self.room.expect_next_page();
                 }
+                let rest = self.record_page(taken, took);
+                time::timeout(rest, self.room.until(|it| !it.state.is_partial())).await.ok();
+                (beyond_reach, due) = (FIRST_BEYOND_REACH, Instant::now() + TIME_TO_SEARCH);
             } else if due + self.patience() <= Instant::now() {
-                refused += self.offer(Portion::Oldest(beyond_reach)).await.refused;
-                (beyond_reach, due) = (PAGE.min(2 * beyond_reach), Instant::now() + PAUSE);
+                let offered = self.offer(Portion::Oldest(beyond_reach)).await;
+                refused += offered.refused;
+                let pause = PAUSE.max(REST_FOR_EACH_PART * offered.took);
+                (beyond_reach, due) = (PAGE.min(2 * beyond_reach), Instant::now() + pause);
             }
             if refused > 0 {
                 pending_at_refusal = Some(status.borrow().pending);
@@ -224,6 +238,19 @@ impl Feeder {
             }
         }
         pending_at_refusal
+    }
+
+    /// Says how long the room is to be given no more.
+    fn record_page(&self, events: usize, took: Duration) -> Duration {
+        let (now, is_partial) = (Instant::now(), self.room.watch().borrow().state.is_partial());
+        let next = self.cursor.lock().after_last_page;
+        let mut strain = self.strain.lock();
+        let rest = strain.record(now, events, took, is_partial);
+        let front = next.zip(strain.lasts_until(now));
+        self.room.lag().set_spool_front(
+            front.map(|(next, until)| SpoolFront { depth: next.place, until: until.into() }),
+        );
+        rest
     }
 
     fn are_queues_coming(&self) -> bool {
@@ -253,7 +280,7 @@ impl Feeder {
 
     async fn try_to_offer(self: &Arc<Self>, portion: Portion) -> Result<Offered> {
         let Some(from) = self.cursor.lock().next_page() else { return Ok(Offered::default()) };
-        let feeder = self.clone();
+        let (feeder, began) = (self.clone(), Instant::now());
         let read = move |view: &View| -> Result<_> {
             let (last_place, limit) = match portion {
                 Portion::WithinReach => (feeder.reach(view)?, PAGE),
@@ -280,7 +307,11 @@ impl Feeder {
         // Those that were taken may have made room for the rest, which later events would only wait for.
         let again = refused.first().copied().filter(|_| !taken.is_empty());
         self.cursor.lock().after_last_page = again.or(next);
-        Ok(Offered { taken: taken.len(), refused: refused.len(), is_page_full })
+        if !taken.is_empty() {
+            self.room.until_ready_for_more().await;
+        }
+        let took = began.elapsed();
+        Ok(Offered { taken: taken.len(), refused: refused.len(), is_page_full, took })
     }
 }
 

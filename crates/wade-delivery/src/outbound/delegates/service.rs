@@ -11,20 +11,20 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use ruma::{OwnedEventId, OwnedServerName, ServerName};
 use tokio::{sync::watch, time};
 use wade_http::MatrixError;
-use wade_keys::Route;
+use wade_keys::{Route, Witnesses};
 use wade_protocol::delegation::{Report, Response};
-use wade_rooms::{Room, View};
-use wade_tasks::spawn_worker;
+use wade_rooms::{LogIndex, Room, Status, View};
+use wade_tasks::{joined, spawn, spawn_worker};
 
 use super::{
-    ATTEMPTS, Delegates, Fate,
+    ATTEMPTS, Delegates, Fate, fit_to_carry,
     job::{Job, Role},
     quotas::{DISTRUST, QueuePlace, Quotas},
-    witnesses_among,
 };
 use crate::{
     inbound::Inbox,
@@ -96,29 +96,41 @@ impl DelegateService {
         }
         let began = Instant::now();
         turn.comes().await;
+        let taking = spawn(self.take_in(&room, &origin, &payload));
         let (reception, fates) = match role {
             Role::Delegate => {
-                let taking = self.take_in(&room, &origin, &payload);
                 let priority = self.delegates.priority(&room, &sender);
                 let fates = self.delegates.push(payload.clone(), priority, peers.clone()).await;
                 drop(turn);
-                (taking.await, fates)
+                (joined(taking).await, fates)
             }
-            // These are taken in first, since delegates would hold bad events against us.
+            // Delegates would hold bad events against us, so we must first know that these are good.
             Role::Coordinator => {
-                let reception = self.take_in(&room, &origin, &payload).await;
-                let entitled = match reception {
-                    Reception::Accepted => self.owed(&room, &origin, &payload).await,
-                    Reception::Bad | Reception::Undecided => HashSet::new(),
-                };
-                peers.retain(|peer| entitled.contains(peer));
-                let wade = self.delegates.rosters.of(&room).wade;
+                let taking = joined(taking).shared();
+                let (entitled, witnesses, failing, _) = tokio::join!(
+                    self.owed(&room, &origin, &payload, taking.clone()),
+                    Witnesses::of(&room),
+                    self.delegates.failing_peers(),
+                    self.delegates.follow_join_of(&room, &sender),
+                );
+                // Each of hundreds of dead peers would take a cold peer's turn at its delegate.
+                peers.retain(|peer| entitled.contains(peer) && !failing.contains(peer));
                 let is_entitled = |server: &ServerName| entitled.contains(server);
-                let witnesses = witnesses_among(&room, &wade, is_entitled).await;
-                let job =
-                    self.delegates.distribution(&room, &sender, payload, witnesses, is_entitled);
+                let witnesses = witnesses.iter().flat_map(Witnesses::all);
+                let witnesses =
+                    fit_to_carry(witnesses, &self.delegates.rosters.of(&room), is_entitled);
+                let job = self.delegates.distribution(
+                    &room,
+                    &sender,
+                    payload.clone(),
+                    witnesses,
+                    is_entitled,
+                );
                 tracing::debug!(%origin, waited = ?began.elapsed(), "sharing out a newcomer's events");
                 let fates = self.delegates.share_out(job, peers.clone(), ATTEMPTS).await;
+                // They have their place by then, so the next in turn cannot be the same again.
+                let reception = taking.await;
+                self.is_news(&room, &origin, &payload).await;
                 drop(turn);
                 (reception, fates)
             }
@@ -138,14 +150,15 @@ impl DelegateService {
         room: &Room,
         origin: &OwnedServerName,
         payload: &Payload,
-    ) -> impl Future<Output = Reception> {
+    ) -> impl Future<Output = Reception> + use<> {
+        let (this, room, origin) = (self.clone(), room.clone(), origin.clone());
+        let pdus = payload.iter().map(|(_, json)| json.clone()).collect();
         let ids = Vec::from_iter(payload.iter().map(|(hash, _)| hash.event_id()));
         self.outstanding.send_modify(|outstanding| outstanding.extend_from_slice(&ids));
         async move {
             let taking = async {
-                let pdus = payload.iter().map(|(_, json)| json.clone()).collect();
                 let report =
-                    self.inbox.take(Route::Delegation, room.id().to_owned(), pdus, origin).await?;
+                    this.inbox.take(Route::Delegation, room.id().to_owned(), pdus, &origin).await?;
                 if report.values().any(Result::is_err) {
                     return Ok(Reception::Bad);
                 }
@@ -158,40 +171,65 @@ impl DelegateService {
                 }
             };
             let outcome = time::timeout(TIMEOUT, taking).await.ok().and_then(Result::ok);
-            self.outstanding.send_modify(|outstanding| outstanding.retain(|id| !ids.contains(id)));
+            this.outstanding.send_modify(|outstanding| outstanding.retain(|id| !ids.contains(id)));
             outcome.unwrap_or(Reception::Undecided)
         }
     }
 
-    /// The servers to which `origin`'s coordinator is to bring `payload`, which is held.
+    /// The servers to which `origin`'s coordinator is to bring `payload`. In a storm the room's writer is
+    /// seconds behind, so this waits for the `reception` only if nothing else can tell.
     async fn owed(
         &self,
         room: &Room,
         origin: &OwnedServerName,
         payload: &Payload,
+        reception: impl Future<Output = Reception>,
     ) -> HashSet<OwnedServerName> {
-        match self.is_news(room, origin, payload).await {
-            Some(true) => self.entitled(room, payload.clone()).await.unwrap_or_default(),
-            Some(false) | None => HashSet::new(),
+        let (foreseen, is_news) =
+            tokio::join!(self.foreseen(room, origin, payload), self.is_news(room, origin, payload));
+        match foreseen {
+            _ if !is_news => HashSet::new(),
+            Some(members) => members,
+            None => match reception.await {
+                Reception::Accepted => {
+                    self.entitled(room, payload.clone()).await.unwrap_or_default()
+                }
+                Reception::Bad | Reception::Undecided => HashSet::new(),
+            },
         }
     }
 
-    /// Whether `payload`, which is held, came after all that `origin` has had us share out before.
-    async fn is_news(
+    /// The room's members, if it is plain that it will accept `payload` and let them all read it.
+    async fn foreseen(
         &self,
         room: &Room,
         origin: &OwnedServerName,
         payload: &Payload,
-    ) -> Option<bool> {
-        let id = payload.last()?.0.event_id();
+    ) -> Option<HashSet<OwnedServerName>> {
+        let pdus = payload.iter().map(|(_, json)| json.clone()).collect();
+        let events = self.inbox.verify_at_once(Route::Delegation, room, pdus, origin).await?;
+        let read = move |view: &View| -> wade_rooms::Result<_> {
+            let Status { destinations, acl, .. } = view.status();
+            let members = || destinations.servers().filter(|it| acl.allows(it)).cloned().collect();
+            Ok(view.will_give_to_every_member(&events)?.then(members))
+        };
+        room.read(read).await.ok()?
+    }
+
+    /// Whether `payload` comes after all that `origin` has had us share out before. Once it has a place in
+    /// our log, that is so only once.
+    async fn is_news(&self, room: &Room, origin: &OwnedServerName, payload: &Payload) -> bool {
+        let Some(id) = payload.last().map(|(hash, _)| hash.event_id()) else { return false };
         let place = move |view: &View| -> wade_rooms::Result<_> {
             view.find(&id)?.map_or(Ok(None), |last| Ok(view.meta(last.index)?.log_index))
         };
-        let place = room.read(place).await.ok()??;
-        Some(self.delegates.room_delegates(room, |room_delegates| {
-            let until = room_delegates.shared_out.entry(origin.clone()).or_default();
-            mem::replace(until, place.next().max(*until)) <= place
-        }))
+        let is_later = |place: LogIndex| {
+            self.delegates.room_delegates(room, |room_delegates| {
+                let until = room_delegates.shared_out.entry(origin.clone()).or_default();
+                mem::replace(until, place.next().max(*until)) <= place
+            })
+        };
+        room.read(place).await.is_ok_and(|place| place.is_none_or(is_later))
     }
 
     /// The servers in the room that may see `payload`, which is held.
@@ -204,8 +242,7 @@ impl DelegateService {
             let mut entitled = HashSet::from_iter(view.status().destinations.servers().cloned());
             for (hash, _) in payload.iter() {
                 let Some(event) = view.find(&hash.event_id())? else { continue };
-                let news = view.news(event)?;
-                entitled.retain(|server| matches!(view.news_for(server, &news), Ok(Some(_))));
+                view.news_for_all(&mut entitled, &view.news(event)?)?;
             }
             Ok(entitled)
         };

@@ -13,6 +13,7 @@ use tokio::{
     sync::{mpsc, oneshot},
     time::{self, Instant},
 };
+use wade_graph::Trust;
 use wade_net::{Limits, Transport};
 use wade_protocol::delegation::{Delegation, MAX_DELEGATIONS, Report, Request, Response, Task};
 use wade_tasks::spawn_worker;
@@ -54,10 +55,12 @@ impl Line {
     }
 
     /// Queues a delegation. Gives the peers that are said to have taken it, unless the delegate fails.
+    /// Only one that is vouched for gets more time by saying that it is at work.
     pub(super) fn send(
         &self,
         payload: &Payload,
         task: Task,
+        trust: Trust,
     ) -> oneshot::Receiver<Vec<OwnedServerName>> {
         let timeout = match task {
             Task::PushTo(_) => TIMEOUT + LIMITS.timeout,
@@ -68,7 +71,8 @@ impl Line {
         let delegation = Delegation { ticket: rand::random(), pdus, task };
         let (taken_by, report) = oneshot::channel();
         let deadline = Instant::now() + timeout;
-        let open = Open { taken_by, deadline, last_deadline: deadline + (LONGEST - TIMEOUT) };
+        let more = if trust == Trust::Vouched { LONGEST - TIMEOUT } else { Duration::ZERO };
+        let open = Open { taken_by, deadline, last_deadline: deadline + more };
         self.0.try_send((delegation, open)).ok();
         report
     }
@@ -156,12 +160,12 @@ mod tests {
     }
 
     /// Whether the delegate's report is heard, and after how many seconds the origin stops waiting.
-    async fn outcome(delegate: Delegate) -> (bool, u64) {
+    async fn outcome(delegate: Delegate, trust: Trust) -> (bool, u64) {
         let us = Identity::from_seed("us".try_into().unwrap(), "1".into(), &[1; 32]);
         let settings = Settings { network: Some(Arc::new(delegate)), ..Settings::default() };
         let (transport, began) = (Transport::new(us.into(), settings).unwrap(), Instant::now());
         let line = Line::open(transport, room_id!("!room:us"), server_name!("delegate"));
-        let report = line.send(&Payload::default(), Task::PushTo(Vec::new())).await;
+        let report = line.send(&Payload::default(), Task::PushTo(Vec::new()), trust).await;
         (report.is_ok(), began.elapsed().as_secs())
     }
 
@@ -171,10 +175,11 @@ mod tests {
             ..20 => json!({ "reports": [], "under_way": [ticket] }),
             _ => json!({ "reports": [{ "ticket": ticket, "taken_by": [] }] }),
         });
-        assert_eq!(outcome(slow).await, (true, 20));
+        assert_eq!(outcome(slow, Trust::Vouched).await, (true, 20));
         let silent = Delegate(|_, _| json!({ "reports": [] }));
-        assert_eq!(outcome(silent).await, (false, 12));
-        let endless = Delegate(|ticket, _| json!({ "reports": [], "under_way": [ticket] }));
-        assert_eq!(outcome(endless).await, (false, 49));
+        assert_eq!(outcome(silent, Trust::Vouched).await, (false, 12));
+        let endless = || Delegate(|ticket, _| json!({ "reports": [], "under_way": [ticket] }));
+        assert_eq!(outcome(endless(), Trust::Vouched).await, (false, 49));
+        assert_eq!(outcome(endless(), Trust::Stranger).await, (false, 12));
     }
 }

@@ -4,6 +4,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use futures_util::FutureExt;
 use serde_json::value::RawValue;
+use tokio::sync::oneshot;
 use wade_graph::EventHash;
 use wade_rooms::OutboxIndex;
 
@@ -183,4 +184,27 @@ async fn a_delegate_tries_once_and_does_not_wait_for_a_peer_that_is_failing() {
     let (later, _) = (story.is_given("a"), story.wait(Duration::ZERO));
     story.carried().into_iter().for_each(Share::was_taken);
     assert_eq!(later.await, [true]);
+}
+
+#[test]
+fn a_newcomers_message_follows_only_once_its_join_has_been_handed_to_the_delegates() {
+    let mut story = Story::new().with_delegates();
+    let order = |story: &mut Story| {
+        let kind = |effect| match effect {
+            Effect::Consign(_, consignment) => Some(consignment.range.end.0),
+            _ => None,
+        };
+        Vec::from_iter(story.others.drain(..).map(kind))
+    };
+    story.outbox(1, &["a"]);
+    assert_eq!(order(&mut story), [Some(1)]);
+
+    let (room, (reply, _)) = ("!room".try_into().unwrap(), oneshot::channel());
+    story.machine.handle(story.now, Input::Follow(room, OutboxIndex(2), reply));
+    story.wait(Duration::ZERO);
+    story.outbox(2, &["a"]);
+    assert_eq!(order(&mut story), []);
+
+    story.wait(SECOND / 10);
+    assert_eq!(order(&mut story), [Some(2), None]);
 }

@@ -59,10 +59,13 @@ impl Remote {
         let mut offer = pin!(self.ask_for_offer(wish, &server, referrals));
         let prompt = timeout(PROMPT_ANSWER, &mut offer).await.ok().transpose()?;
         self.peer_clients.keys.meet([&server].into_iter());
-        match prompt {
-            Some(offer) => Ok(offer),
-            None => offer.await,
+        if let Some(offer) = prompt {
+            return Ok(offer);
         }
+        // A primer takes the offer's connection, and the join must not wait for another.
+        let (transport, resident) = (self.peer_clients.transport.clone(), server.clone());
+        spawn(async move { transport.connect_ahead(&resident).await });
+        offer.await
     }
 
     async fn ask_for_offer(
@@ -93,7 +96,7 @@ impl Remote {
 
     /// Starts fetching the keys that the resident says we will need, and opens its feed.
     pub(super) fn look_ahead(&self, join: &mut Signed) -> Option<Prefetch> {
-        let KeyHints { signers, speakers, history_end } = join.key_hints.take()?;
+        let KeyHints { signers, speakers, history_end, .. } = join.key_hints.take()?;
         let room = join.event.room_id();
         // If we are in the room already, everybody pushes to us.
         if self.rooms.get(room).is_some_and(|room| room.status().local_members > 0) {

@@ -21,7 +21,7 @@ use tokio::{
 use wade_delivery::inbound::joins::Pushers;
 use wade_graph::{Body, EventHash, RoomVersion, Unverified, Verified};
 use wade_keys::{
-    Refused, Route, WayIn,
+    KeyNeed, Refused, Route, WayIn,
     verify::{Outcome, Verifier, usable},
 };
 use wade_net::Limits;
@@ -29,7 +29,7 @@ use wade_protocol::{
     Extension,
     feed::{Page, Part, Request},
 };
-use wade_resync::peer_client::PeerClients;
+use wade_resync::peer_client::{PeerClients, RawPage};
 use wade_rooms::{Arrival, Giver, History, HistoryEnd, Result, Room, Rooms, View};
 use wade_tasks::{joined, spawn};
 
@@ -68,7 +68,7 @@ struct Checked {
     shallow_news: Vec<OwnedEventId>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Sorted {
     verified: Vec<Verified>,
     keyless: Vec<Unverified>,
@@ -312,6 +312,9 @@ impl Destination {
         let mut bare = Vec::new();
         if !news.keyless.is_empty() || !support.keyless.is_empty() {
             let way = WayIn::new(Route::JoinFeed, &self.room, &self.giver);
+            if !history.events.is_empty() {
+                spawn(self.clone().show_as_backfill(support.clone(), history.clone()));
+            }
             let (news, mut late) =
                 tokio::join!(self.verify(&way, news.keyless), self.verify(&way, support.keyless));
             bare.extend(bare_messages(&late.verified));
@@ -325,6 +328,42 @@ impl Destination {
             }
         }
         Ok(bare)
+    }
+
+    /// The feed takes no second-hand key, since it brings news too. For history one will do (ruling 32), so
+    /// a sender that stalls need not keep the first screen waiting while backfill fetches these events again.
+    async fn show_as_backfill(
+        self,
+        Sorted { verified: mut unstored, mut keyless }: Sorted,
+        mut history: History,
+    ) -> Option<()> {
+        let boundary = self.room.status().join_boundary;
+        // Backfill alone goes on to ask others for the content of a redacted message.
+        let is_bare =
+            |it: &Unverified| it.body() == Body::Redacted && it.claimed().state_key().is_none();
+        keyless.retain(|event| boundary.is_after(event.claimed()) && !is_bare(event));
+        if keyless.is_empty() {
+            return None;
+        }
+        // In a page these would be changes of state, and wait for their owners' keys.
+        let is_only_cited = |it: &mut Unverified| {
+            it.claimed().membership().is_some() && history.events.iter().all(|id| id != it.id())
+        };
+        let members = Vec::from_iter(keyless.extract_if(.., is_only_cited));
+        let way = WayIn::new(Route::Backfill, &self.room, &self.giver).before_our_join();
+        let needs = keyless.iter().flat_map(KeyNeed::of).collect();
+        let (members, ()) = tokio::join!(
+            self.verify(&way, members),
+            self.peer_clients.verifier.find_keys(&way, needs)
+        );
+        usable(self.room.read(View::first_screen).await)??;
+        unstored.extend(members.verified);
+        usable(self.room.store_outliers(unstored).await)?;
+        let source = self.peer_clients.source(&self.room, self.giver.clone());
+        let page = RawPage::of(keyless.into_iter());
+        let stored = usable(source.store_history(Vec::new(), page).await)?;
+        history.disowned.extend(stored.disowned);
+        usable(self.show(history).await)
     }
 
     /// That screen ends before an event whose key is late, and the rest of it is here already. The search

@@ -7,7 +7,8 @@
 
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{OptionFuture, join_all};
+use http::StatusCode;
 use ruma::{
     MilliSecondsSinceUnixEpoch, OwnedServerName, RoomId, UInt, UserId,
     api::federation::event::get_event::v1 as get_event,
@@ -37,6 +38,8 @@ use crate::{
 /// With these pauses the attempts span about an hour.
 const BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_hours(1));
 const ATTEMPTS: u32 = 13;
+/// A resident that asks for a longer wait gets this. Another may be ready sooner.
+const LONGEST_WAIT: Duration = Duration::from_mins(5);
 /// The power levels and the join rule.
 const SETTINGS_CITED: usize = 2;
 
@@ -51,7 +54,7 @@ pub(super) enum Through {
 impl Remote {
     pub(crate) async fn resume_joins(&self) -> wade_store::Result<()> {
         for (join, began) in self.store.read(Store::begun_joins).await? {
-            self.finish_later(join, began, Some(MilliSecondsSinceUnixEpoch(UInt::MIN)));
+            self.finish_later(join, began, Some(MilliSecondsSinceUnixEpoch(UInt::MIN)), None);
         }
         Ok(())
     }
@@ -75,15 +78,17 @@ impl Remote {
         self.late_joins.1.lock().await.recv().await
     }
 
-    /// `asked_at` is `None` for a member's join that is only made again.
+    /// `asked_at` is `None` for a member's join that is only made again. The last attempt may have had a `failure`.
     pub(super) fn finish_later(
         &self,
         join: BegunJoin,
         began: StreamPosition,
         asked_at: Option<MilliSecondsSinceUnixEpoch>,
+        failure: Option<&Failure>,
     ) {
-        let remote = self.clone();
+        let (remote, wait) = (self.clone(), failure.and_then(wait_asked_by));
         spawn_worker("unfinished join", async move {
+            OptionFuture::from(wait.map(time::sleep)).await;
             let finish = async {
                 remote.resume(join.clone(), began, asked_at).await?;
                 if asked_at.is_none() || !remote.is_in(&join).await? {
@@ -118,6 +123,13 @@ impl Remote {
                 let abandoned = asked_at.filter(|_| newer.outside.is_some());
                 return self.end_overtaken(&join, began, abandoned).await;
             }
+            if self.has_been_repeated(&join, began).await?
+                && let Some(pause) = pauses.next()
+            {
+                drop(under_way);
+                time::sleep(pause).await;
+                continue;
+            }
             let (room, user) = (join.room.clone(), join.user.clone());
             let earlier = self.store.read(move |store| store.sent_joins(&room, &user)).await?;
             let unanswered = Unanswered::default();
@@ -132,7 +144,8 @@ impl Remote {
             match pauses.next().filter(|_| outcome.as_ref().is_err_and(is_open)) {
                 Some(pause) => {
                     drop(under_way);
-                    time::sleep(pause).await;
+                    let asked = outcome.as_ref().err().and_then(wait_asked_by);
+                    time::sleep(pause.max(asked.unwrap_or_default())).await;
                 }
                 None => {
                     if outcome.as_ref().is_err_and(|it| it.denial().map(u16::from) == Some(403)) {
@@ -143,6 +156,17 @@ impl Remote {
                 }
             }
         }
+    }
+
+    /// Whether a later request for `join` is unfinished too. Its attempts then stand for both.
+    async fn has_been_repeated(&self, join: &BegunJoin, began: StreamPosition) -> Result<bool> {
+        let BegunJoin { room, user, via, .. } = join.clone();
+        let read = move |store: &Store| -> wade_store::Result<_> {
+            let later_via = store.via_of_begun_join(&room, &user)?.unwrap_or_default();
+            Ok(store.join_began(&room, &user)?.is_some_and(|latest| latest > began)
+                && via.iter().all(|server| later_via.contains(server)))
+        };
+        Ok(self.store.read(read).await?)
     }
 
     async fn end_overtaken(
@@ -291,6 +315,11 @@ fn overtakes(record: &MembershipRecord, began: StreamPosition) -> bool {
         && record.outside_exit.as_ref().is_none_or(|&(_, position)| position <= began);
     // A state that merely lacks the user is nobody's word that they are to stay out.
     record.position > began && record.event_id.is_some() && !is_only_invited
+}
+
+fn wait_asked_by(failure: &Failure) -> Option<Duration> {
+    let refusal = failure.refusal().filter(|it| it.status == StatusCode::TOO_MANY_REQUESTS)?;
+    Some(refusal.retry_after?.min(LONGEST_WAIT))
 }
 
 /// For a join that was sent. A resident whose answer was no good would only give it again.

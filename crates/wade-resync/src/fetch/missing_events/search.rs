@@ -53,6 +53,8 @@ pub(super) struct Search {
     pub(super) first_denied: Option<Instant>,
     /// Whether the state before its child has been asked for.
     pub(super) is_stranded: bool,
+    /// The last answer had the event, and no copy can verify without a key of this server.
+    pub(super) silent_signer: Option<OwnedServerName>,
     /// The servers that should have the event, and have yet to deny it.
     holders: Vec<OwnedServerName>,
     /// How many requests for the event alone have ended.
@@ -79,6 +81,7 @@ impl Search {
             outstanding,
             first_denied: None,
             is_stranded: false,
+            silent_signer: None,
             last_resorts: 0,
         };
         // A parent may be queued behind its sender's previous transaction, and then have its own.
@@ -141,9 +144,11 @@ impl Search {
     }
 
     pub(super) fn pause(&self, now: Instant) -> Duration {
-        let longest =
-            if self.want.needed_as == NeededAs::Hole { LONGEST_FOR_A_HOLE } else { LONGEST_PAUSE };
-        (now.saturating_duration_since(self.since) / 4).clamp(HEDGE, longest)
+        (now.saturating_duration_since(self.since) / 4).clamp(HEDGE, self.longest_pause())
+    }
+
+    pub(super) fn longest_pause(&self) -> Duration {
+        if self.want.needed_as == NeededAs::Hole { LONGEST_FOR_A_HOLE } else { LONGEST_PAUSE }
     }
 
     pub(super) fn choose(

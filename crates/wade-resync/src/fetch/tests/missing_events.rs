@@ -1,3 +1,5 @@
+mod keyless;
+
 use std::{
     ops::Range,
     time::{Duration, Instant},
@@ -36,7 +38,8 @@ impl Story {
 
     fn want_for(&mut self, wanted: &str, need: NeededAs, by: &str, author: &str) -> Vec<Effect> {
         let (origin, author) = (server("origin"), server(author));
-        let want = MissingEvent { needed_as: need, cited_by: event(by), origin, author };
+        let want =
+            MissingEvent { needed_as: need, cited_by: event(by), depth: 100, origin, author };
         self.step(Input::Wanted(event(wanted), want))
     }
 
@@ -341,8 +344,13 @@ fn the_same_long_gap_is_not_fetched_once_for_each_event_that_waits_behind_it() {
 fn the_server_that_made_an_event_is_asked_for_its_parent_though_it_is_on_no_list() {
     let mut story = Story::in_a_big_room();
     let (origin, author) = (server("origin"), server("stranger"));
-    let want =
-        MissingEvent { needed_as: NeededAs::Parent, cited_by: event("child"), origin, author };
+    let want = MissingEvent {
+        needed_as: NeededAs::Parent,
+        cited_by: event("child"),
+        depth: 100,
+        origin,
+        author,
+    };
     story.step(Input::Wanted(event("parent"), want));
 
     let done = story.frustrate(STRANDING / 2, || Outcome::Refused);
@@ -394,6 +402,24 @@ fn a_parent_is_not_asked_for_while_a_backlog_comes_in_unless_that_never_ends() {
         }
     }
     assert!((60..70).contains(&(story.now - start).as_secs()));
+}
+
+#[test]
+fn only_a_parent_beyond_the_front_of_the_spool_is_left_to_that_and_only_while_it_moves() {
+    let second = Duration::from_secs(1);
+    for (need, depth, waits) in
+        [(NeededAs::Parent, 99, true), (NeededAs::Parent, 100, false), (NeededAs::Auth, 99, false)]
+    {
+        let mut story = Story::in_a_big_room();
+        let until = story.now + 20 * second;
+        story.gaps.expect_spooled(Some(wade_rooms::SpoolFront { depth, until }));
+        let mut effects = story.want("lacking", need, "child");
+        while effects.is_empty() {
+            effects = story.wait();
+        }
+        assert_eq!(story.now >= until, waits);
+        assert!(story.now < until + second);
+    }
 }
 
 #[test]

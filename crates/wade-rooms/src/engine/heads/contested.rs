@@ -7,8 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wade_graph::{Digest, EventIndex};
 
-use super::{merge_queue::Payer, resolve::Merge, tips::strangers};
-use crate::{Result, engine::Engine};
+use super::{HeadKeeper, tips::strangers};
+use crate::{
+    Result,
+    engine::base::{Merge, Payer},
+};
 
 /// What counting a tip would do to the state.
 enum Effect {
@@ -29,19 +32,19 @@ impl Contest {
     }
 }
 
-impl Engine {
+impl HeadKeeper<'_> {
     /// Weighs `tips` against the current state. A costly resolution is made once for each, since an
     /// outsider could otherwise have it repeated at every change of state.
-    pub(super) fn weigh_outside_tips(&mut self, tips: &BTreeSet<EventIndex>) -> Result<()> {
-        let mut earlier = std::mem::take(&mut self.outsiders.contest.effects);
-        let current = self.current.state().digest(&self.buffer)?;
+    pub(crate) fn weigh_outside_tips(&mut self, tips: &BTreeSet<EventIndex>) -> Result<()> {
+        let mut earlier = std::mem::take(&mut self.own.outsiders.contest.effects);
+        let current = self.present.current.state().digest(&self.base.buffer)?;
         let mut is_open = false;
         for &tip in tips {
             let earlier = earlier.remove(&tip);
             // One is enough for the flag.
             let effect = if is_open { earlier } else { Some(self.weigh(tip, current, earlier)?) };
             is_open |= effect.as_ref().is_some_and(|it| matches!(it, Effect::Change));
-            self.outsiders.contest.effects.extend(effect.map(|effect| (tip, effect)));
+            self.own.outsiders.contest.effects.extend(effect.map(|effect| (tip, effect)));
         }
         Ok(())
     }
@@ -52,22 +55,29 @@ impl Engine {
         current: Digest,
         earlier: Option<Effect>,
     ) -> Result<Effect> {
-        let merge = self.merge_of(&Vec::from_iter(self.heads.indexes().chain([tip])))?;
-        Ok(match self.resolve_if_cheap(&merge)? {
-            Some(state) if state.digest(&self.buffer)? == current => Effect::Nothing,
+        let with_tip = Vec::from_iter(self.present.heads.indexes().chain([tip]));
+        let merge = self.judge().merge_of(&with_tip)?;
+        Ok(match self.base.resolve_if_cheap(&merge)? {
+            Some(state) if state.digest(&self.base.buffer)? == current => Effect::Nothing,
             Some(_) => Effect::Change,
             None => earlier.unwrap_or(Effect::Awaited(merge, current)),
         })
     }
 
     /// Takes in the resolutions that have come back, and asks for the others.
-    pub(super) fn follow_contest(&mut self) -> Result<()> {
-        for effect in self.outsiders.contest.effects.values_mut() {
+    pub(crate) fn follow_contest(&mut self) -> Result<()> {
+        for effect in self.own.outsiders.contest.effects.values_mut() {
             let Effect::Awaited(merge, then) = effect else { continue };
-            match self.merges.known(merge) {
-                Some(state) if state.digest(&self.buffer)? == *then => *effect = Effect::Nothing,
+            match self.base.agenda.merges.known(merge) {
+                Some(state) if state.digest(&self.base.buffer)? == *then => {
+                    *effect = Effect::Nothing
+                }
                 Some(_) => *effect = Effect::Change,
-                None => self.merges.request(Payer::Server(strangers().into()), merge.clone(), None),
+                None => self.base.agenda.merges.request(
+                    Payer::Server(strangers().into()),
+                    merge.clone(),
+                    None,
+                ),
             }
         }
         Ok(())

@@ -11,24 +11,17 @@
 
 use std::collections::BTreeSet;
 
-use ruma::{ServerName, events::StateEventType};
+use ruma::events::StateEventType;
 use wade_graph::{
     AuthEvents, Digest, Event, EventIndex, Graph, Lookup, Membership, Prefix, Slot, State,
     repeats_first_join,
 };
-use wade_store::rooms::{AuthResult, LogIndex, Verdict};
+use wade_store::rooms::{AuthResult, LogIndex};
 
-use super::{
-    contested::Contest,
-    resolve::Merge,
-    room_heads::{Heads, MAX_PARENTS, Predecessors},
-};
+use super::{HeadKeeper, contested::Contest};
 use crate::{
     Result,
-    engine::{
-        Engine,
-        receive::authorize::{AuthMode, Basis},
-    },
+    engine::base::{AuthMode, Heads, MAX_PARENTS, Merge, Predecessors},
     fair_list::LastingTips,
 };
 
@@ -39,14 +32,14 @@ const MAX_FOLLOWED: usize = 32;
 #[derive(Default)]
 pub(crate) struct Outsiders {
     /// The current state and the tips, when these were last looked through.
-    reviewed: Option<(State, LastingTips)>,
+    pub(crate) reviewed: Option<(State, LastingTips)>,
     /// Each has had its one chance to be merged away, which costs a resolution.
     offered: BTreeSet<EventIndex>,
     /// The heads' states and the uncounted heads, when all of the latter were found safe to cite.
     checked: Option<(Merge, Vec<EventIndex>)>,
     /// Those that have come to count since the log ended there. None does so twice without a new
     /// event, or two that put each other out would take turns for ever.
-    readmitted: (LogIndex, BTreeSet<EventIndex>),
+    pub(crate) readmitted: (LogIndex, BTreeSet<EventIndex>),
     pub(super) contest: Contest,
 }
 
@@ -60,42 +53,42 @@ impl Outsiders {
     }
 }
 
-impl Engine {
+impl HeadKeeper<'_> {
     /// The test of ruling 3: whether `state` has a joined user of the sender's server, or allows
     /// `event`.
     pub(crate) fn lets_in(&mut self, mode: AuthMode, state: State, event: &Event) -> Result<bool> {
         match mode {
-            AuthMode::Full => {
-                Ok(self.has_server_of(state, event)? || !self.soft_fails_against(event, state)?)
-            }
+            AuthMode::Full => Ok(self.has_server_of(state, event)?
+                || !self.judge().soft_fails_against(event, state)?),
             AuthMode::Provisional { .. } => self.seems_to_let_in(mode, state, event),
         }
     }
 
-    pub(super) fn has_server_of(&self, state: State, event: &Event) -> Result<bool> {
+    pub(crate) fn has_server_of(&self, state: State, event: &Event) -> Result<bool> {
         let Some(author) = event.author() else { return Ok(false) };
-        Ok(state.tally(&self.buffer, Prefix::server(author))?.joined > 0)
+        Ok(state.tally(&self.base.buffer, Prefix::server(author))?.joined > 0)
     }
 
     /// A partial state takes a sender's word for a membership that it omits. That is enough for a
     /// server that the resident has listed. Anybody else's membership must pass the test itself.
     fn seems_to_let_in(&mut self, mode: AuthMode, state: State, event: &Event) -> Result<bool> {
-        let mut event = self.buffer.event(event.index)?;
+        let mut event = self.base.buffer.event(event.index)?;
         for _ in 0..MAX_FOLLOWED {
             if self.has_server_of(state, &event)? {
                 return Ok(true);
-            } else if self.check_at(mode, &event, &event.auth, state)?.is_err()
-                || repeats_first_join(&self.buffer, state, &event)?
+            } else if self.judge().check_at(mode, &event, &event.auth, state)?.is_err()
+                || repeats_first_join(&self.base.buffer, state, &event)?
             {
                 return Ok(false);
             }
             let slot = Slot::member(event.sender());
-            let is_omitted = mode.knowing(state).lookup(&self.buffer, slot)? == Lookup::Unknown;
-            let cited = AuthEvents::load(&self.buffer, &event.auth)?;
+            let is_omitted =
+                mode.knowing(state).lookup(&self.base.buffer, slot)? == Lookup::Unknown;
+            let cited = AuthEvents::load(&self.base.buffer, &event.auth)?;
             let Some(member) = cited.in_slot(slot).filter(|_| is_omitted) else { return Ok(true) };
             if member.membership() == Some(Membership::Join)
-                && self.outbox.destinations().contains(event.sender().server_name())
-                && !self.buffer.is_from_outside(member.index)?
+                && self.audience.outbox.destinations().contains(event.sender().server_name())
+                && !self.base.buffer.is_from_outside(member.index)?
             {
                 return Ok(true);
             }
@@ -104,23 +97,14 @@ impl Engine {
         Ok(false)
     }
 
-    /// Whether an accepted event that has just arrived is to be set aside.
-    pub(crate) fn comes_from_outside(&mut self, event: &Event, result: AuthResult) -> Result<bool> {
-        let (mode, current) = (self.mode(), self.current.state());
-        Ok(self.heads.indexes().next().is_some()
-            && !self.heads.behind().contains(&event.hash())
-            && (mode != AuthMode::Full || current != result.before)
-            && !self.lets_in(mode, current, event)?)
-    }
-
     /// Whether `event` is a message that is set aside, and has only a member's word for its state. That may be
     /// stale and undo a ban. An older database has some from after our join, by servers that are in the room.
     pub(crate) fn is_set_aside_on_a_guess(&mut self, event: &Event) -> Result<bool> {
-        let meta = self.buffer.meta(event.index)?;
+        let meta = self.base.buffer.meta(event.index)?;
         Ok(meta.supplied_state.is_some()
             && meta.grounds.told.is_none()
             && event.state_key().is_none()
-            && self.buffer.is_from_outside(event.index)?)
+            && self.base.buffer.is_from_outside(event.index)?)
     }
 
     /// Spares a re-authorization the resolution of its `heads` for nearly every event.
@@ -141,7 +125,7 @@ impl Engine {
     /// Sets aside an event that is no head.
     pub(crate) fn keep_outside(&mut self, event: &Event) -> Result<()> {
         tracing::debug!(id = %event.id(), "set aside an event from outside the room");
-        self.buffer.mark_from_outside(event.index)?;
+        self.base.buffer.mark_from_outside(event.index)?;
         self.add_lasting_tip(event)
     }
 
@@ -151,110 +135,34 @@ impl Engine {
         event: &Event,
         predecessors: &Predecessors,
     ) -> Result<()> {
-        if self.buffer.unmark_from_outside(event.index)? {
-            self.tips.remove(event.hash());
+        if self.base.buffer.unmark_from_outside(event.index)? {
+            self.base.agenda.tips.remove(event.hash());
         }
         if predecessors.has_any_from_outside {
-            predecessors.all.iter().for_each(|&cited| self.tips.remove(cited));
+            predecessors.all.iter().for_each(|&cited| self.base.agenda.tips.remove(cited));
         }
         Ok(())
     }
 
     /// If `event` closes a gap, its child may have been set aside only because we were behind.
     pub(crate) fn note_parent_of_outsider(&mut self, event: &Event) {
-        if self.is_bridged(event.hash()) {
-            self.outsiders.reviewed = None;
+        if self.base.is_bridged(event.hash()) {
+            self.own.outsiders.reviewed = None;
         }
-    }
-
-    /// The tips that are set aside in this participation, among those charged to `server`.
-    pub(crate) fn outside_tips_of(
-        &mut self,
-        server: &ServerName,
-    ) -> Result<Vec<(EventIndex, AuthResult)>> {
-        self.outside_tips(|payer| payer == server.as_str())
-    }
-
-    fn outside_tips(
-        &mut self,
-        is_wanted: impl Fn(&str) -> bool,
-    ) -> Result<Vec<(EventIndex, AuthResult)>> {
-        let (mode, mut found) = (self.mode(), Vec::new());
-        for tip in Vec::from_iter(self.tips.lasting().charged_to(is_wanted)) {
-            if let Some((index, meta)) = self.buffer.find_meta_of(tip)?
-                && self.buffer.is_from_outside(index)?
-                && meta.log_index >= Some(self.log.start())
-                && !self.heads.contains(index)
-                && let Some((result, _)) = mode.auth_result(&meta)
-                && result.verdict == Verdict::Accepted
-            {
-                found.push((index, result));
-            }
-        }
-        Ok(found)
-    }
-
-    /// Looks again at what is set aside, and says whether that has changed the heads.
-    pub(super) fn review_outsiders(&mut self) -> Result<bool> {
-        if self.join.is_partial() || self.reauth.is_under_way() || self.current.is_interim() {
-            return Ok(false);
-        }
-        let now = Some((self.current.state(), self.tips.lasting().clone()));
-        if self.outsiders.reviewed != now {
-            let tips = self.outside_tips(|_| true)?;
-            if self.readmit(&tips)? {
-                return Ok(true);
-            }
-            self.outsiders.reviewed = now;
-            let tips = BTreeSet::from_iter(tips.into_iter().map(|(tip, _)| tip));
-            self.offer_for_merging(&tips)?;
-            self.weigh_outside_tips(&tips)?;
-        }
-        self.follow_contest()?;
-        self.drop_harmful_uncounted_heads()?;
-        Ok(false)
-    }
-
-    /// Makes a head of each tip whose server is now in the room, or that the state allows and that
-    /// cannot have been planted. To be allowed is not enough: a room that is opened again would then
-    /// be reset by whatever was planted while it was closed.
-    fn readmit(&mut self, tips: &[(EventIndex, AuthResult)]) -> Result<bool> {
-        if self.outsiders.readmitted.0 != self.log.end() {
-            self.outsiders.readmitted = (self.log.end(), BTreeSet::new());
-        }
-        let (state, mut has_any) = (self.current.state(), false);
-        for &(tip, result) in tips {
-            let tip = self.buffer.event(tip)?;
-            // One that was readmitted just now may descend from it.
-            if self.tips.lasting().server_of(tip.hash()).is_some()
-                && !self.is_set_aside_on_a_guess(&tip)?
-                && (self.has_server_of(state, &tip)?
-                    || (self.follows_a_head(&tip)?
-                        || self.enters_as_it_would_now(state, &tip)?
-                        || self.is_unsigned_in_a_members_name(state, &tip)?)
-                        && self.lets_in(AuthMode::Full, state, &tip)?)
-                && self.outsiders.readmitted.1.insert(tip.index)
-            {
-                // It stays among the tips until it is cited, for a re-authorization to find it there.
-                self.advance_heads(&tip, Basis::firm(result.after))?;
-                has_any = true;
-            }
-        }
-        Ok(has_any)
     }
 
     /// Whether the sender came in by the join rule that `state` has, and from the membership that it
     /// has. So whatever kept them out has lost in resolution, and not merely been replaced.
-    fn enters_as_it_would_now(&self, state: State, event: &Event) -> Result<bool> {
+    pub(crate) fn enters_as_it_would_now(&self, state: State, event: &Event) -> Result<bool> {
         let (member, rules) =
             (Slot::member(event.sender()), Slot::of(StateEventType::RoomJoinRules));
         let (mut event, present) =
-            (self.buffer.event(event.index)?, state.get(&self.buffer, member)?);
+            (self.base.buffer.event(event.index)?, state.get(&self.base.buffer, member)?);
         for _ in 0..MAX_FOLLOWED {
-            let cited = AuthEvents::load(&self.buffer, &event.auth)?;
+            let cited = AuthEvents::load(&self.base.buffer, &event.auth)?;
             let entry = |slot| cited.in_slot(slot).and_then(|it| it.entry());
             if entry(member) == present {
-                return Ok(entry(rules) == state.get(&self.buffer, rules)?);
+                return Ok(entry(rules) == state.get(&self.base.buffer, rules)?);
             }
             let Some(earlier) = cited.in_slot(member) else { break };
             event = earlier.clone();
@@ -263,40 +171,55 @@ impl Engine {
     }
 
     /// Such an invite would count if it came now and were allowed, so an earlier copy must too.
-    fn is_unsigned_in_a_members_name(&self, state: State, event: &Event) -> Result<bool> {
+    pub(crate) fn is_unsigned_in_a_members_name(
+        &self,
+        state: State,
+        event: &Event,
+    ) -> Result<bool> {
         let claimed = Prefix::server(event.sender().server_name());
-        Ok(event.author().is_none() && state.tally(&self.buffer, claimed)?.joined > 0)
+        Ok(event.author().is_none() && state.tally(&self.base.buffer, claimed)?.joined > 0)
     }
 
-    fn follows_a_head(&mut self, event: &Event) -> Result<bool> {
+    pub(crate) fn follows_a_head(&mut self, event: &Event) -> Result<bool> {
         for parent in event.prev_events() {
-            if self.buffer.find(parent)?.is_some_and(|parent| self.heads.contains(parent)) {
+            if self
+                .base
+                .buffer
+                .find(parent)?
+                .is_some_and(|parent| self.present.heads.contains(parent))
+            {
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
-    fn offer_for_merging(&mut self, tips: &BTreeSet<EventIndex>) -> Result<()> {
-        let gone = Vec::from_iter(self.outsiders.offered.extract_if(.., |it| !tips.contains(it)));
+    pub(crate) fn offer_for_merging(&mut self, tips: &BTreeSet<EventIndex>) -> Result<()> {
+        let gone =
+            Vec::from_iter(self.own.outsiders.offered.extract_if(.., |it| !tips.contains(it)));
         if !gone.is_empty() {
-            self.heads.retain_uncounted(|head| !gone.contains(&head));
+            self.present.heads.retain_uncounted(|head| !gone.contains(&head));
         }
         for &tip in tips {
-            if !self.outsiders.offered.contains(&tip) {
-                self.heads.add_uncounted(tip);
-                self.outsiders.offered.extend(self.heads.is_uncounted(tip).then_some(tip));
+            if !self.own.outsiders.offered.contains(&tip) {
+                self.present.heads.add_uncounted(tip);
+                self.own
+                    .outsiders
+                    .offered
+                    .extend(self.present.heads.is_uncounted(tip).then_some(tip));
             }
         }
         Ok(())
     }
 
-    fn drop_harmful_uncounted_heads(&mut self) -> Result<()> {
+    pub(crate) fn drop_harmful_uncounted_heads(&mut self) -> Result<()> {
         let heads = |heads: &Heads| Some((heads.merge(), Vec::from_iter(heads.uncounted())));
-        if self.heads.uncounted().next().is_some() && self.outsiders.checked != heads(&self.heads) {
+        if self.present.heads.uncounted().next().is_some()
+            && self.own.outsiders.checked != heads(&self.present.heads)
+        {
             let parents = self.parents_to_merge()?;
-            self.heads.retain_uncounted(|head| parents.contains(&head));
-            self.outsiders.checked = heads(&self.heads);
+            self.present.heads.retain_uncounted(|head| parents.contains(&head));
+            self.own.outsiders.checked = heads(&self.present.heads);
         }
         Ok(())
     }
@@ -304,17 +227,18 @@ impl Engine {
     /// The parents for a dummy event. A branch below our join must pass the test too, whoever names it.
     pub(crate) fn parents_to_merge(&mut self) -> Result<Vec<EventIndex>> {
         let mut parents = self.branches_to_merge()?;
-        parents.extend(self.heads.to_cite());
+        parents.extend(self.present.heads.to_cite());
         parents.truncate(MAX_PARENTS);
-        self.add_harmless(parents, Vec::from_iter(self.heads.uncounted()))
+        self.add_harmless(parents, Vec::from_iter(self.present.heads.uncounted()))
     }
 
     /// The uncounted heads that a dummy event cites whatever they change.
     pub(crate) fn branches_to_merge(&mut self) -> Result<Vec<EventIndex>> {
-        let (mode, state, mut branches) = (self.mode(), self.current.state(), Vec::new());
-        for head in Vec::from_iter(self.heads.uncounted()) {
-            if !self.buffer.is_from_outside(head)?
-                && self.lets_in(mode, state, &*self.buffer.event(head)?)?
+        let (mode, state, mut branches) =
+            (self.base.mode(), self.present.current.state(), Vec::new());
+        for head in Vec::from_iter(self.present.heads.uncounted()) {
+            if !self.base.buffer.is_from_outside(head)?
+                && self.lets_in(mode, state, &*self.base.buffer.event(head)?)?
             {
                 branches.push(head);
             }
@@ -327,7 +251,8 @@ impl Engine {
         &mut self,
         parents: Vec<EventIndex>,
     ) -> Result<Vec<EventIndex>> {
-        let offered = self.heads.uncounted().filter(|it| self.outsiders.offered.contains(it));
+        let offered =
+            self.present.heads.uncounted().filter(|it| self.own.outsiders.offered.contains(it));
         self.add_harmless(parents, Vec::from_iter(offered))
     }
 
@@ -354,7 +279,7 @@ impl Engine {
 
     /// `None` if it is costly to find out.
     pub(crate) fn digest_after(&mut self, parents: &[EventIndex]) -> Result<Option<Digest>> {
-        let merge = self.merge_of(parents)?;
-        self.resolve_if_cheap(&merge)?.map(|state| state.digest(&self.buffer)).transpose()
+        let merge = self.judge().merge_of(parents)?;
+        self.base.resolve_if_cheap(&merge)?.map(|state| state.digest(&self.base.buffer)).transpose()
     }
 }

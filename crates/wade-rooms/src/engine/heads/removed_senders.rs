@@ -17,13 +17,10 @@ use roaring::RoaringBitmap;
 use wade_graph::{Event, EventIndex, Graph, Prefix, State};
 use wade_store::rooms::LogIndex;
 
-use super::{merge_queue::Payer, resolve::Merge, room_heads::Heads, traced::Traced};
+use super::{HeadKeeper, traced::Traced};
 use crate::{
     Result,
-    engine::{
-        Engine,
-        receive::authorize::{AuthMode, Basis},
-    },
+    engine::base::{AuthMode, Basis, Heads, Merge, Payer},
 };
 
 /// Whose heads are tested.
@@ -67,15 +64,15 @@ enum Finding {
     HaveLost(Box<Without>),
 }
 
-impl Engine {
+impl HeadKeeper<'_> {
     /// Says whether the heads have changed.
-    pub(super) fn set_aside_raced_heads(&mut self) -> Result<bool> {
-        if self.heads.are_tested() {
+    pub(crate) fn set_aside_raced_heads(&mut self) -> Result<bool> {
+        if self.present.heads.are_tested() {
             return Ok(false);
         }
-        let mut heads = self.heads.take();
+        let mut heads = self.present.heads.take();
         let have_changed = self.set_aside_raced(&mut heads, Pass::Live);
-        *self.heads = heads;
+        *self.present.heads = heads;
         have_changed
     }
 
@@ -139,12 +136,12 @@ impl Engine {
         let states = BTreeSet::from_iter(heads.states());
         let mut candidates = Vec::new();
         for (head, own) in heads.with_states().filter(|_| states.len() > 1) {
-            let head = self.buffer.event(head)?;
+            let head = self.base.buffer.event(head)?;
             candidates.push((head.author().map(Prefix::server), head, own));
         }
         // A state that has a head's server lets it in.
         let servers = candidates.iter().filter_map(|(server, ..)| *server).collect();
-        let lacking = State::lacking_servers(&self.buffer, &states, &servers)?;
+        let lacking = State::lacking_servers(&self.base.buffer, &states, &servers)?;
         let all = Vec::from_iter(states);
         for (server, head, own) in candidates {
             let (without, mut doubters) =
@@ -178,7 +175,7 @@ impl Engine {
                 return Ok(without);
             };
             staying.insert(head);
-            let head = self.buffer.event(head)?;
+            let head = self.base.buffer.event(head)?;
             if !self.lets_in(self.mode_of(pass), rival, &head)? {
                 self.take_away(&mut without, head, pass, traced)?;
             }
@@ -197,7 +194,7 @@ impl Engine {
             && let Some(Succession { parents, successors }) =
                 self.succession(without, &head, pass, traced)?
         {
-            without.heads.retract(head.index, self.author(&head), &parents, &successors);
+            without.heads.retract(head.index, self.base.author(&head), &parents, &successors);
             without.gone.insert(head.index.0);
             without.events.push(head);
         }
@@ -209,7 +206,7 @@ impl Engine {
     fn is_in_anothers_state(&self, heads: &Heads, head: &Event) -> Result<bool> {
         let Some(entry) = head.entry() else { return Ok(false) };
         for (other, state) in heads.with_states() {
-            if other != head.index && state.get(&self.buffer, entry.slot)? == Some(entry) {
+            if other != head.index && state.get(&self.base.buffer, entry.slot)? == Some(entry) {
                 return Ok(true);
             }
         }
@@ -232,13 +229,13 @@ impl Engine {
 
     fn resolve_without(&mut self, head: &Event, merge: Merge, pass: Pass) -> Result<Option<State>> {
         match pass {
-            Pass::Reauthorization { .. } => self.resolve_for_reauth(merge),
-            Pass::EndOfReauthorization => self.resolve_now(&merge).map(Some),
+            Pass::Reauthorization { .. } => self.base.resolve_for_reauth(merge),
+            Pass::EndOfReauthorization => self.base.resolve_now(&merge).map(Some),
             Pass::Live => {
-                let state = self.resolve_if_cheap(&merge)?;
+                let state = self.base.resolve_if_cheap(&merge)?;
                 if state.is_none() {
                     let payer = Payer::Server(head.sender().server_name().to_owned());
-                    self.merges.request(payer, merge, None);
+                    self.base.agenda.merges.request(payer, merge, None);
                 }
                 Ok(state)
             }
@@ -256,7 +253,7 @@ impl Engine {
         let Some(mut parents) = self.possible_heads_before(head, pass)? else {
             return Ok(None);
         };
-        traced.go_back_to(&mut self.buffer, parents.keys().copied())?;
+        traced.go_back_to(&mut self.base.buffer, parents.keys().copied())?;
         let (all, mut successors) = (BTreeSet::from_iter(parents.keys().copied()), Vec::new());
         parents.retain(|&parent, _| {
             let descendant = traced.descendant(
@@ -277,21 +274,21 @@ impl Engine {
         head: &Event,
         pass: Pass,
     ) -> Result<Option<BTreeMap<EventIndex, Basis>>> {
-        let (mode, start) = (self.mode_of(pass), self.log.start());
+        let (mode, start) = (self.mode_of(pass), self.base.log.start());
         let end = if let Pass::Reauthorization { before } = pass { before } else { LogIndex::MAX };
-        if self.buffer.meta(head.index)?.log_index <= Some(start) {
+        if self.base.buffer.meta(head.index)?.log_index <= Some(start) {
             return Ok(None);
         }
         let (mut found, mut seen) = (BTreeMap::new(), BTreeSet::new());
         let mut unvisited = head.prev_events().to_vec();
         while let Some(id) = unvisited.pop() {
-            let Some((index, meta)) = self.buffer.find_meta(&id)? else { return Ok(None) };
+            let Some((index, meta)) = self.base.buffer.find_meta(&id)? else { return Ok(None) };
             let in_graph = mode.auth_result(&meta).filter(|_| meta.log_index < Some(end));
             let Some((result, provenance)) = in_graph else { return Ok(None) };
             if meta.below_join || meta.log_index < Some(start) || !seen.insert(index) {
                 continue;
             } else if mode.rejects(&meta) {
-                unvisited.extend_from_slice(self.buffer.event(index)?.prev_events());
+                unvisited.extend_from_slice(self.base.buffer.event(index)?.prev_events());
             } else {
                 found.insert(index, Basis { state: result.after, provenance });
             }
@@ -300,6 +297,6 @@ impl Engine {
     }
 
     fn mode_of(&self, pass: Pass) -> AuthMode {
-        if matches!(pass, Pass::Live) { self.mode() } else { AuthMode::Full }
+        if matches!(pass, Pass::Live) { self.base.mode() } else { AuthMode::Full }
     }
 }

@@ -9,7 +9,7 @@ use roaring::RoaringBitmap;
 use wade_graph::{EventIndex, Graph};
 use wade_store::rooms::LogIndex;
 
-use crate::{Result, engine::buffer::WriteBuffer};
+use crate::{Result, engine::base::WriteBuffer};
 
 pub(super) struct Traced {
     reached: RoaringBitmap,

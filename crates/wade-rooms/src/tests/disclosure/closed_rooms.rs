@@ -23,7 +23,7 @@ fn a_server_that_joins_later_is_not_given_what_we_said_under_partial_state() {
         let join = model.add(member(LATE, LATE, "join"));
         if is_listed_by_a_witness {
             let list = [owned_server_name!("later")];
-            server.engine.add_listed_servers(server_name!("hub"), &list).unwrap();
+            server.engine.outbox().add_listed_servers(server_name!("hub"), &list).unwrap();
         }
         server.push(&model, &join);
         server.run();

@@ -28,7 +28,7 @@ fn hidden_from_us(change: Draft) -> (Model, Server, OwnedEventId) {
     server.fetch_all(&model);
     server.supply_state_as(&model, &parent, &lie);
     server.compare(&model, Trust::Vouched, |id| model[id].before.clone());
-    server.engine.stop_awaiting_witnesses();
+    server.engine.told().stop_awaiting_witnesses();
     let secret = model.add(message(FOUNDER, "A secret"));
     server.push(&model, &secret);
     server.restart();
@@ -72,7 +72,7 @@ fn a_stricter_setting_in_a_disputed_state_keeps_messages_from_a_later_server() {
 fn what_a_dispute_has_kept_back_is_given_once_it_has_lapsed() {
     let (_, mut server, secret) = hidden_from_us(member(MALLORY, EVE, "ban"));
 
-    server.engine.let_disputes_lapse(server_name!("witness"));
+    server.engine.told().let_disputes_lapse(server_name!("witness"));
     server.run();
 
     assert!(server.serves("far", &secret));

@@ -27,7 +27,7 @@ fn a_user_whose_ban_the_resident_hid_is_let_in_if_nobody_else_answers() {
     let mut lie = model[&said].before.clone();
     lie.retain(|_, id| *id != ban);
     server.supply_state_as(&model, &said, &lie);
-    server.engine.stop_awaiting_witnesses();
+    server.engine.told().stop_awaiting_witnesses();
 
     let join = server.engine.build(&member(EVE, EVE, "join"), MilliSecondsSinceUnixEpoch::now());
 
@@ -198,7 +198,7 @@ fn a_rejected_ban_closes_nothing_once_the_witnesses_are_heard() {
     server.restart();
     assert!(!server.serves("far", &secret) && server.serves("rogue", &secret));
 
-    server.engine.stop_awaiting_witnesses();
+    server.engine.told().stop_awaiting_witnesses();
     server.run();
 
     assert!(server.serves("far", &secret));
@@ -213,7 +213,7 @@ fn an_open_room_relays_before_its_witnesses_are_heard_only_if_it_is_large_enough
         server.push(&model, &said);
 
         assert_eq!(is_sent(&server, "rogue", &said), [is_relayed; 2]);
-        server.engine.stop_awaiting_witnesses();
+        server.engine.told().stop_awaiting_witnesses();
         assert_eq!(is_sent(&server, "rogue", &said), [true; 2]);
     }
 }

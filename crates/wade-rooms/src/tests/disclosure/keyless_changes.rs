@@ -32,11 +32,11 @@ fn pass(model: &mut Model, server: &mut Server, change: Draft) -> [OwnedEventId;
     let event = model[&change].event.clone().into_pdu();
     server.push(model, &said);
     assert!(server.view().needs_attesting(&event).unwrap());
-    server.engine.attest_keyless(event.clone(), event.hash(), server_name!("hub"));
+    server.engine.told().attest_keyless(event.clone(), event.hash(), server_name!("hub"));
     server.lacks_key_for(model, &change, KeySearch::Failed);
     let (hash, slot, membership) = (event.hash(), event.slot().unwrap(), event.membership());
     let listed = wade_graph::Listed { hash, slot, membership };
-    server.engine.go_on_without(vec![(listed, Credence::Witnessed)]);
+    server.engine.judge().go_on_without(vec![(listed, Credence::Witnessed)]);
     server.run();
     [change, said]
 }

@@ -75,7 +75,7 @@ pub(super) fn is_given(server: &Server, to: &str, id: &OwnedEventId) -> bool {
 
 /// Has the pending events from `first` to `last` shown without their states.
 pub(super) fn show_early(server: &mut Server, first: &OwnedEventId, last: &OwnedEventId) {
-    server.engine.report_denied(first).unwrap();
+    server.engine.told().report_denied(first).unwrap();
     server.run();
     server.wait_for(Duration::from_mins(1));
     assert!(server.shown(Display::Live).contains(last));

@@ -8,7 +8,7 @@ use crate::{
     Arrival::Pushed,
     tests::{
         latecomers::{MALLORY, ada_joins, room},
-        model::{FOUNDER, Model, draft, member, message},
+        model::{FOUNDER, Model, draft, member, message, topic},
         server::Server,
     },
 };
@@ -79,4 +79,28 @@ fn a_postdated_leave_opens_nothing_that_was_said_while_its_server_was_out() {
 
     assert!(server.view().is_open_to(server_name!("far")).unwrap());
     assert!(!server.serves("far", &secret));
+}
+
+/// The merge has Mallory's branch only through that message, so a server without it resolves another state.
+#[test]
+#[should_panic(expected = "known issue: a member never gets an event that our heads cite")]
+fn a_member_whose_join_has_crossed_a_message_without_a_state_gets_at_least_a_stripped_copy() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let (fork, start) = (model.heads(), model.order.len());
+    let join = model.add(member("@bob:far", "@bob:far", "join"));
+    let topic = model.add_after(topic(MALLORY, "Lathes"), &fork, &[]);
+    let lost = model.add_after(message(MALLORY, "Lost"), &fork, &[]);
+    let crossing = model.add_after(message(MALLORY, "Saved"), &[lost.clone(), topic], &[]);
+    let merge = model.add_after(message(FOUNDER, "Both"), &[crossing.clone(), join], &[]);
+    model.order[start..].iter().filter(|id| **id != lost).for_each(|id| server.push(&model, id));
+
+    server.despair_of_states();
+
+    assert!(is_given(&server, "far", &merge));
+    assert!(
+        is_given(&server, "far", &crossing),
+        "known issue: a member never gets an event that our heads cite"
+    );
 }

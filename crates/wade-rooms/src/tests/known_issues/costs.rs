@@ -28,7 +28,7 @@ fn a_former_moderator_who_redacts_their_old_levels_costs_no_reauthorization() {
     server.urgency = Urgency::OneTurn;
 
     server.push(&model, &redaction);
-    server.engine.review_redacted_levels().unwrap();
+    server.engine.judge().review_redacted_levels().unwrap();
 
     let is_idle = !server.engine.has_work();
     assert!(is_idle, "known issue: a former moderator has the log authorized again");
@@ -46,7 +46,7 @@ fn a_member_that_reveals_a_key_late_costs_no_reauthorization() {
     let event = &model[&keyless[0]].event;
     let listed =
         Listed { hash: event.hash(), slot: event.slot().unwrap(), membership: event.membership() };
-    server.engine.go_on_without(vec![(listed, Credence::None)]);
+    server.engine.judge().go_on_without(vec![(listed, Credence::None)]);
     let mut last = model.add_after(message(BOB, "Hello"), &join, &keyless);
     server.push(&model, &last);
     for _ in 0..10 {

@@ -23,7 +23,7 @@ fn reads_a_secret_in_a_long_history(is_lied_to: bool) -> bool {
 
     server.store_outliers(&model, page.clone());
     let mut history = History { events: page.to_vec(), ..History::default() };
-    while let Some((id, _)) = server.engine.backfill(1, &history).unwrap().needs_state {
+    while let Some((id, _)) = server.engine.history().backfill(1, &history).unwrap().needs_state {
         let mut told = model[&id].before.clone();
         told.extend(model.oracle.state_of(is_lied_to.then(|| open.clone())));
         let told = full(server.make_state(&model, &told));
@@ -59,7 +59,7 @@ fn a_long_history_lacks_a_rejected_message_though_the_pages_giver_stands_by_it()
     let mut history =
         History { events: vec![spam[0].clone(), reply.clone()], ..History::default() };
     server.store_outliers(&model, history.events.clone());
-    while let Some((id, _)) = server.engine.backfill(1, &history).unwrap().needs_state {
+    while let Some((id, _)) = server.engine.history().backfill(1, &history).unwrap().needs_state {
         let mut told = model[&id].before.clone();
         told.extend(model.oracle.state_of(membership.clone()));
         let told = full(server.make_state(&model, &told));

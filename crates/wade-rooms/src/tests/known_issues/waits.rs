@@ -35,14 +35,14 @@ fn a_backlog_whose_states_have_expired_gives_its_senders_quota_back() {
     model.add(message(MALLORY, "Expired"));
     let backlog = Vec::from_iter((0..50).map(|_| model.add(message(FOUNDER, "Meanwhile"))));
     backlog.iter().for_each(|id| server.push(&model, id));
-    server.engine.report_denied(&backlog[0]).unwrap();
+    server.engine.told().report_denied(&backlog[0]).unwrap();
     server.run();
     server.wait_a_moment();
     backlog[..2].iter().for_each(|id| server.engine.set_aside(id).unwrap());
     server.run();
     server.supply_state(&model, &backlog[49]);
 
-    (0..60).for_each(|_| server.engine.review_waiting().unwrap());
+    (0..60).for_each(|_| server.engine.told().review_waiting().unwrap());
     server.run();
 
     assert!(server.shown(Display::Live).ends_with(&backlog));
@@ -62,7 +62,7 @@ fn a_moderator_that_serves_ancestors_without_end_holds_up_a_change_of_state_for_
     for _minute in 0..2 {
         let page = endless.drain(endless.len() - 150..).map(|id| model[&id].event.clone());
         server.engine.receive(page.collect(), server_name!("rogue"), Arrival::Fetched).unwrap();
-        server.engine.review_waiting().unwrap();
+        server.engine.told().review_waiting().unwrap();
         server.run();
     }
 

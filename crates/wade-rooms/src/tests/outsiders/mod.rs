@@ -91,7 +91,7 @@ fn no_outsider_changes_the_room_though_we_restart_after_each_event_and_authorize
             server.push(&story.model, id);
             server.restart();
         }
-        server.engine.reauthorize_from(crate::LogIndex::start_of(1));
+        server.engine.base.reauthorize_from(crate::LogIndex::start_of(1));
         server.engine.commit().unwrap();
         server.restart();
         (server, ADA)

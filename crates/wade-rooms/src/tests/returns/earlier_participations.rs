@@ -199,7 +199,7 @@ fn a_gap_does_not_put_our_user_out_of_the_partial_state() {
     let merge = model.add(message(FOUNDER, "Both"));
     server.push(&model, &merge);
     for _ in 0..8 {
-        server.engine.review_waiting().unwrap();
+        server.engine.told().review_waiting().unwrap();
     }
     assert!(server.engine.status().boundary_events.contains_key(&merge));
 

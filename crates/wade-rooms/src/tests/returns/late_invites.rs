@@ -148,10 +148,10 @@ fn is_recorded(server: &Server, event: &Pdu, membership: Membership) {
         via: Vec::new(),
     };
     batch.set_outside_membership(user, event.room_id(), membership, event.id(), outside);
-    server.engine.cache().store.commit_blocking(batch).unwrap();
+    server.engine.base.cache().store.commit_blocking(batch).unwrap();
 }
 
 fn bobs_record(server: &Server) -> MembershipRecord {
-    let cache = server.engine.cache();
+    let cache = server.engine.base.cache();
     cache.store.membership(BOB.try_into().unwrap(), &cache.id).unwrap().unwrap()
 }

@@ -53,7 +53,8 @@ pub(super) fn returns_after_a_handover(
 ) -> Option<OwnedEventId> {
     let offered = model.sign_after(member(user, user, "join"), heard, &[]);
     let template = serde_json::from_str(offered.json().get()).unwrap();
-    let missing = server.engine.missing_from_template(offered.sender(), &template).unwrap();
+    let missing =
+        server.engine.outbox().missing_from_template(offered.sender(), &template).unwrap();
     let given = missing.into_iter().map(|it| server.view().event(it).unwrap().id().to_owned());
     let all = Vec::from_iter(given.chain(heard.iter().cloned()));
     let is_head = |it: &&OwnedEventId| all.iter().all(|id| id == *it || !descends(model, id, it));

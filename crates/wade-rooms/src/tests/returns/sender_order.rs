@@ -179,13 +179,13 @@ fn a_message_follows_one_from_before_an_empty_disk_across_a_further_return() {
     server.push(&model, &first);
     server.resync(&model);
     let behind = server.engine.status().catching_up.expect("her earlier join shows the loss");
-    server.engine.end_catching_up(behind).unwrap();
+    server.engine.outbox().end_catching_up(behind).unwrap();
     let ban = model.add(member(FOUNDER, ADA, "ban"));
     server.push(&model, &ban);
 
     returns(&mut server, &mut model, &heard);
     let behind = server.engine.status().catching_up.expect("the loss was less than an hour ago");
-    server.engine.end_catching_up(behind).unwrap();
+    server.engine.outbox().end_catching_up(behind).unwrap();
     let second = says(&mut server, &mut model, ADA);
 
     assert!(descends(&model, &second, &first));
@@ -269,7 +269,7 @@ fn follows_her_lost_message_beside(others: usize) -> bool {
     model.clock += 1000;
     (0..others).for_each(|_| drop(model.add(message(FOUNDER, "Meanwhile"))));
     let mut server = ada_joins(&mut model);
-    server.engine.begin_catching_up().unwrap();
+    server.engine.outbox().begin_catching_up().unwrap();
     server.resync(&model);
     let now = std::mem::replace(&mut model.clock, clock);
     let join = [model.add_after(member(ADA, ADA, "join"), &fork, &[])];
@@ -280,7 +280,8 @@ fn follows_her_lost_message_beside(others: usize) -> bool {
     server.resync(&model);
     let head = server.view().find(&last).unwrap().unwrap().index;
     server.engine.add_uncounted_head(head, ruma::server_name!("hub")).unwrap();
-    server.engine.end_catching_up(server.engine.status().catching_up.unwrap()).unwrap();
+    let catching_up = server.engine.status().catching_up.unwrap();
+    server.engine.outbox().end_catching_up(catching_up).unwrap();
     let next = server.send(&mut model, message(ADA, "After")).unwrap();
 
     assert!(model[&last].accepted);
@@ -328,10 +329,10 @@ fn a_message_follows_its_senders_last_though_that_lies_behind_another_join_rule(
     }
     returns(&mut server, &mut model, &heard);
     let ada = ADA.try_into().unwrap();
-    assert!(server.engine.lacks_way_to_last_event(ada).unwrap());
+    assert!(server.engine.outbox().lacks_way_to_last_event(ada).unwrap());
     // The join does this before it returns.
     server.store_outliers(&model, model.order.clone());
-    assert!(!server.engine.lacks_way_to_last_event(ada).unwrap());
+    assert!(!server.engine.outbox().lacks_way_to_last_event(ada).unwrap());
 
     let second = says(&mut server, &mut model, ADA);
 
@@ -342,11 +343,11 @@ fn a_message_follows_its_senders_last_though_that_lies_behind_another_join_rule(
 fn a_join_that_the_room_does_not_count_can_be_given_up_while_we_are_catching_up() {
     let mut model = room();
     let mut server = ada_joins(&mut model);
-    server.engine.begin_catching_up().unwrap();
+    server.engine.outbox().begin_catching_up().unwrap();
     server.resync(&model);
     assert!(server.send(&mut model, member(ADA, ADA, "leave")).is_err());
 
-    server.engine.refute_join(server.engine.status().unconfirmed.unwrap());
+    server.engine.base.refute_join(server.engine.status().unconfirmed.unwrap());
 
     assert!(server.send(&mut model, message(ADA, "Hello")).is_err());
     server.send(&mut model, member(ADA, ADA, "leave")).unwrap();

@@ -118,7 +118,10 @@ fn a_template_that_follows_all_that_we_hold_lacks_nothing() {
         let offered = model.sign_after(member(ADA, ADA, "join"), &model.heads(), &[]);
         let template = serde_json::from_str(offered.json().get()).unwrap();
 
-        assert_eq!(server.engine.missing_from_template(offered.sender(), &template).unwrap(), []);
+        assert_eq!(
+            server.engine.outbox().missing_from_template(offered.sender(), &template).unwrap(),
+            []
+        );
     }
 }
 

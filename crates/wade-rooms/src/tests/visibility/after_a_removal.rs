@@ -1,6 +1,6 @@
 //! What follows a removal is kept from the user or the server that was removed.
 
-use ruma::server_name;
+use ruma::{OwnedEventId, server_name};
 use serde_json::json;
 
 use super::{DEE, may_read};
@@ -10,6 +10,7 @@ use crate::tests::{
     latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
     model::{FOUNDER, draft, member, message},
     returns::under_full_state,
+    server::{Server, Urgency},
 };
 
 #[test]
@@ -161,7 +162,11 @@ fn history_without_a_state_is_given_only_redacted_to_a_server_that_had_left() {
     model.add(message(FOUNDER, "For good"));
     let page = model.order[model.number(&said)..].to_vec();
     let mut server = ada_joins(&mut model);
-    server.engine.add_listed_servers(server_name!("hub"), &[server_name!("far").into()]).unwrap();
+    server
+        .engine
+        .outbox()
+        .add_listed_servers(server_name!("hub"), &[server_name!("far").into()])
+        .unwrap();
     read_page(&mut server, &model, &page, &[]);
 
     server.resync(&model);
@@ -208,7 +213,7 @@ fn a_message_after_a_kick_that_partial_state_rejects_is_kept_from_its_target_unt
         let after = model.add_after(message(FOUNDER, "A secret"), &kick, &[]);
         follow(&mut server, &model, start);
         assert!(may_read(&server, ADA, &before) && !may_read(&server, ADA, &after));
-        let since = server.engine.cache().store.position();
+        let since = server.engine.base.cache().store.position();
 
         server.resync(&model);
 
@@ -237,7 +242,7 @@ fn a_message_after_a_kick_that_partial_state_sets_aside_is_kept_from_its_target_
         let beside = model.add_after(message(FOUNDER, "Carry on"), &ban, &[]);
         follow(&mut server, &model, start);
         assert!(!may_read(&server, ADA, &after));
-        let since = server.engine.cache().store.position();
+        let since = server.engine.base.cache().store.position();
 
         server.resync(&model);
 
@@ -303,4 +308,117 @@ fn an_old_join_that_old_parents_bring_back_earns_its_server_nothing_if_we_hold_i
     let secret = ada_says(&mut model, &mut server);
 
     assert!(is_given(&server, "rogue", &secret) && !is_given(&server, "far", &secret));
+}
+
+/// The state at Ada's join is the resident's word, by which Carol is no member. Carol then bans her.
+/// Either the resident has hidden Carol's join, or she has truly left. Gives the messages before and after.
+fn a_ban_that_the_residents_state_rejects(is_hidden: bool) -> (Server, [OwnedEventId; 2]) {
+    const CAROL: &str = "@carol:hub";
+    let mut model = room();
+    let join = [model.add(member(CAROL, CAROL, "join"))];
+    model.add(model.levels(FOUNDER, json!({CAROL: 50})));
+    (!is_hidden).then(|| model.add(member(CAROL, CAROL, "leave")));
+    let parent = model.add(message(FOUNDER, "Anybody there?"));
+    let mut server = ada_joins(&mut model);
+    server.fetch_all(&model);
+    let mut told = model[&parent].before.clone();
+    told.retain(|_, id| *id != join[0]);
+    server.supply_state_as(&model, &parent, &told);
+    let start = model.order.len();
+    let before = model.add(message(FOUNDER, "Welcome"));
+    let ban = [model.add_after(member(CAROL, ADA, "ban"), &model.heads(), &join)];
+    let after = model.add_after(message(FOUNDER, "A secret"), &ban, &[]);
+    follow(&mut server, &model, start);
+    assert!(model[&ban[0]].accepted == is_hidden && server.engine.status().awaits_witnesses);
+    (server, [before, after])
+}
+
+#[test]
+fn a_ban_by_a_moderator_whom_the_resident_hid_keeps_its_target_from_reading_until_the_witnesses_are_heard()
+ {
+    let (mut server, [before, after]) = a_ban_that_the_residents_state_rejects(true);
+    assert!(may_read(&server, ADA, &before) && !may_read(&server, ADA, &after));
+    server.restart();
+    assert!(!may_read(&server, ADA, &after));
+    let since = server.engine.base.cache().store.position();
+
+    // None of them has corrected the state.
+    server.engine.told().stop_awaiting_witnesses();
+    server.run();
+
+    assert!(may_read(&server, ADA, &after));
+    assert!(server.view().noticed_from(since).unwrap().is_some());
+}
+
+#[test]
+fn a_ban_by_a_moderator_whose_leave_the_resident_has_shown_holds_nothing_up() {
+    let (server, messages) = a_ban_that_the_residents_state_rejects(false);
+
+    assert!(messages.iter().all(|message| may_read(&server, ADA, message)));
+}
+
+/// Partial state takes Carol's word for her join, and so accepts her ban of Ada. The resident then hides that join.
+/// The ban follows Ada's join, or has crossed it.
+fn a_ban_is_accepted_and_then_rejected_by_a_lie(setting: &str, crosses_the_join: bool) {
+    const CAROL: &str = "@carol:hub";
+    let mut model = room();
+    let content = json!({"history_visibility": setting});
+    model.add(draft(FOUNDER, "m.room.history_visibility", Some(""), content));
+    let join = model.add(member(CAROL, CAROL, "join"));
+    let fork = [model.add(model.levels(FOUNDER, json!({CAROL: 50})))];
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.fetch_all(&model);
+    let start = model.order.len();
+    let before = model.add(message(FOUNDER, "Welcome"));
+    let parents = if crosses_the_join { fork.to_vec() } else { model.heads() };
+    model.add_after(member(CAROL, ADA, "ban"), &parents, &[]);
+    let mut secrets = Vec::from_iter((0..20).map(|_| model.add(message(FOUNDER, "A secret"))));
+    follow(&mut server, &model, start);
+    let is_in = |server: &Server| server.view().is_joined(ADA.try_into().unwrap()).unwrap();
+    let leaked = |server: &Server, secrets: &[OwnedEventId]| {
+        let (view, ada) = (server.view(), ADA.try_into().unwrap());
+        let until = view.joined_until(ada).unwrap();
+        secrets.iter().position(|id| {
+            let entry = view.entry_of(view.find(id).unwrap().unwrap().index).unwrap();
+            entry.is_some_and(|it| view.user_may_see(ada, until, &it).unwrap())
+        })
+    };
+    assert_eq!((is_in(&server), leaked(&server, &secrets)), (false, None), "{setting}");
+
+    server.urgency = Urgency::OneTurn;
+    for id in server.engine.status().boundary_events.keys() {
+        let mut told = model[id].before.clone();
+        told.retain(|_, id| *id != join);
+        server.supply_state_as(&model, id, &told);
+    }
+    for turn in 0..12 {
+        // One of them follows what has been authorized again already.
+        for parent in [secrets[0].clone(), secrets[secrets.len() - 1].clone()] {
+            secrets.push(model.add_after(message(FOUNDER, "Another"), &[parent], &[]));
+            server.push(&model, &secrets[secrets.len() - 1]);
+        }
+        assert_eq!(leaked(&server, &secrets), None, "{setting}, before turn {turn}");
+        server.take_a_turn();
+        assert_eq!(leaked(&server, &secrets), None, "{setting}, after turn {turn}");
+    }
+
+    assert!(server.engine.status().awaits_witnesses && is_in(&server), "the lie has let her in");
+    assert!(crosses_the_join || may_read(&server, ADA, &before));
+    server.restart();
+    assert_eq!(leaked(&server, &secrets), None, "{setting}");
+}
+
+#[test]
+fn a_ban_that_partial_state_accepted_still_keeps_its_target_from_reading_when_the_resident_lies() {
+    for setting in ["shared", "joined"] {
+        a_ban_is_accepted_and_then_rejected_by_a_lie(setting, false);
+    }
+}
+
+#[test]
+fn a_ban_that_crossed_our_join_still_keeps_its_target_from_reading_when_the_resident_lies() {
+    for setting in ["shared", "joined"] {
+        a_ban_is_accepted_and_then_rejected_by_a_lie(setting, true);
+    }
 }

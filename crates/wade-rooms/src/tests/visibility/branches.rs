@@ -36,7 +36,7 @@ fn a_branch_keeps_its_own_visibility_in_a_page_that_ends_before_the_change_is_re
     server.store_outliers(&model, events.clone());
 
     let mut history = History { events, ..History::default() };
-    while let Some((id, _)) = server.engine.backfill(1, &history).unwrap().needs_state {
+    while let Some((id, _)) = server.engine.history().backfill(1, &history).unwrap().needs_state {
         let state = server.make_state(&model, &model[&id].before);
         history.states.insert(id, Some(full(state)));
     }

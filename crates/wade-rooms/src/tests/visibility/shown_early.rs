@@ -91,7 +91,7 @@ fn in_a_room_that_was_opened_later_a_message_is_shown_early_only_if_it_follows_a
 
     for id in [&later, &welcome] {
         server.push(&model, id);
-        server.engine.report_denied(id).unwrap();
+        server.engine.told().report_denied(id).unwrap();
         server.wait_for(Duration::from_mins(1));
     }
 
@@ -199,7 +199,7 @@ fn a_message_that_was_shown_early_before_a_rejoin_is_read_as_history_though_its_
     let events = vec![parent, early.clone()];
     server.store_outliers(&model, events.clone());
 
-    server.engine.backfill(2, &History { events, ..History::default() }).unwrap();
+    server.engine.history().backfill(2, &History { events, ..History::default() }).unwrap();
     server.run();
 
     assert_eq!(seen_by_ada(&server).iter().filter(|&id| *id == early).count(), 1);
@@ -250,7 +250,7 @@ fn reads_past_a_missing_event(is_alone: bool, is_partial: bool) -> bool {
     let [_, said] = ["Slow", "Welcome"].map(|it| model.add(message(FOUNDER, it)));
 
     server.push(&model, &said);
-    server.engine.report_denied(&said).unwrap();
+    server.engine.told().report_denied(&said).unwrap();
     server.wait_for(Duration::from_mins(1));
 
     may_read(&server, ADA, &said)
@@ -276,7 +276,7 @@ fn a_room_that_had_a_stricter_setting_is_not_open_even_in_a_database_that_did_no
         server.push(&model, &id);
     }
     assert!(!server.view().is_open().unwrap());
-    let (cache, mut batch) = (server.engine.cache(), wade_store::Batch::default());
+    let (cache, mut batch) = (server.engine.base.cache(), wade_store::Batch::default());
     batch.remove_room_field(cache.number, "restrictions");
     cache.store.commit_blocking(batch).unwrap();
 

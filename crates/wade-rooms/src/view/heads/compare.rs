@@ -12,7 +12,7 @@ use ruma::{EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, ServerName, api::D
 use wade_graph::{Event, EventHash, EventIndex, Graph};
 use wade_store::rooms::{Display, EventMeta, LogIndex, LogRow};
 
-use crate::{Disclosed, JoinBoundary, Outgoing, Result, View, engine::hole_search_field};
+use crate::{Disclosed, JoinBoundary, Outgoing, Result, View, room_fields::hole_search_field};
 
 /// How many of a peer's events are traced back at first. That doubles while what it lacks cites
 /// something earlier still, as when it spoke at length on its own side of a partition.

@@ -8,7 +8,7 @@ use wade_graph::{Event, EventIndex, Graph};
 use crate::{
     Result, View,
     ancestry::{Next, parents, walk},
-    engine::outside_field,
+    room_fields::outside_field,
 };
 
 impl View {

@@ -6,8 +6,8 @@ use ruma::{OwnedEventId, ServerName};
 use wade_graph::{Event, EventHash, EventIndex, Graph, Membership, Pdu, Prefix, RoomState};
 
 use crate::{
-    Disclosed, HeadStatus, JoinBoundary, Result, TipCursor, Tips, View, engine::is_never_told,
-    view::readers::Share,
+    Disclosed, HeadStatus, JoinBoundary, Result, TipCursor, Tips, View, view::readers::Share,
+    who_reads::is_never_told,
 };
 
 /// With so few members, the IDs of a whole state are smaller than one event may be.

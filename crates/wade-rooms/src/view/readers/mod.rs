@@ -8,6 +8,7 @@
 mod absences;
 mod attested;
 mod basis;
+mod foreseen;
 mod removed_servers;
 mod servers;
 mod stays;

@@ -8,8 +8,8 @@ use super::basis::Basis;
 use crate::{
     Removal, Result, View,
     ancestry::{self, Descent},
-    engine::is_public_in,
-    join_boundary::own_state_after,
+    our_join::own_state_after,
+    state_settings::is_public_in,
     view::visibility::MAX_PROFILE_CHANGES,
 };
 

@@ -12,9 +12,9 @@ use super::{
     stays::is_join,
 };
 use crate::{
-    Access, Result, View,
-    engine::{entry_index_field, is_dummy, unlisted_field},
+    Access, Result, View, is_dummy,
     restrictions::{MOST_EXAMINED, Unsettled},
+    room_fields::{entry_index_field, unlisted_field},
 };
 
 const MOST_READERS: usize = 4;
@@ -213,9 +213,9 @@ impl View {
         })
     }
 
-    /// Whether only the resident's list has `server`, and our state is too partial to tell who is right.
+    /// Whether only the resident's list has `server`, and no witness has been heard on a full state.
     fn is_unlisted_by_a_witness(&self, server: &ServerName) -> Result<bool> {
-        Ok(self.status.state.is_partial()
+        Ok(self.status.is_unwitnessed()
             && self.store().room_field(self.number(), &unlisted_field(server))?
                 == Some(self.status.log_end.participation()))
     }

@@ -8,10 +8,7 @@ use super::{
     basis::{Basis, Before},
     stays::is_join,
 };
-use crate::{
-    LogEntry, Result, View,
-    engine::{may_predate, withheld_field},
-};
+use crate::{LogEntry, Result, View, room_fields::was_withheld, who_reads::may_predate};
 
 impl View {
     /// `joined_until` is what [`Self::joined_until`] gives for `user`.
@@ -73,7 +70,7 @@ impl View {
 
     /// Whether a sync may have passed over `message`, though its user can read it now.
     pub fn was_withheld(&self, message: EventIndex) -> Result<bool> {
-        Ok(self.store().room_field::<()>(self.number(), &withheld_field(message))?.is_some())
+        was_withheld(&self.cache, message)
     }
 
     fn reads_without_state(

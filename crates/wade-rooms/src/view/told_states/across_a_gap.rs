@@ -13,8 +13,8 @@ use wade_store::rooms::{Display, EventMeta, LogIndex};
 
 use crate::{
     Error, Result, View,
-    guesses::known_state_after,
-    join_boundary::{own_state_after, seems_newer},
+    join_boundary::seems_newer,
+    our_join::{known_state_after, own_state_after},
     scratch::Scratch,
 };
 
@@ -30,7 +30,7 @@ impl View {
         told: State,
         source: Option<&ServerName>,
     ) -> Result<Option<Edits>> {
-        let is_at_join = self.is_at_join(event)? && !self.has_events_since_join(told)?;
+        let is_at_join = self.has_only_a_told_state(event)? && !self.has_events_since_join(told)?;
         let ours = self.state_to_guard(event)?;
         let voucher = match source.filter(|_| is_at_join || ours.is_none()) {
             Some(source) if self.vouches_for_the_past(source)? => Some(source),
@@ -113,7 +113,7 @@ impl View {
         let (present, none) = (self.status.state, AuthEvents::default());
         let Ok(slots) = event.auth_slots(self.version()) else { return Ok(false) };
         Ok(!present.is_partial()
-            && !self.is_at_join(&event)?
+            && !self.has_only_a_told_state(&event)?
             && AuthEvents::select(self, present, &slots, &none)?
                 .check(self.version(), &event)
                 .is_ok())
@@ -213,7 +213,7 @@ impl View {
 
     fn is_in_resync(&self, event: &Event) -> bool {
         self.status.resync.as_ref().is_some_and(|resync| resync.join == event.id())
-            || self.is_parent_of_join(event)
+            || self.is_join_parent(event)
     }
 
     /// The edits that take out of `state` those changes by the target of `removal` that are neither
@@ -278,28 +278,6 @@ impl View {
         Ok(merged.get(scratch, entry.slot)? == Some(entry))
     }
 
-    /// Whether `event` is a join of ours, or seems older than one or than what has expired, so that
-    /// only peers can know the state before it.
-    pub(super) fn is_at_join(&self, event: &Event) -> Result<bool> {
-        let meta = self.meta(event.index)?;
-        let is_old = self.status.join_boundary.is_after(event)
-            || meta.below_join
-            || meta.log_index.is_some_and(|row| row <= self.row_of_join())
-            || self.status.state.is_partial() && self.is_parent_of_join(event);
-        // Nothing is older than the room's creation.
-        let has_past = self.status.join_boundary.depth > 1;
-        Ok(is_old && has_past && self.own_states_of_parents(event)?.is_empty())
-    }
-
-    fn is_parent_of_join(&self, event: &Event) -> bool {
-        self.status.resync.iter().flat_map(|it| &it.join_parents).any(|id| id == event.id())
-    }
-
-    /// What has expired is as good as older than our join.
-    pub(in crate::view) fn row_of_join(&self) -> LogIndex {
-        LogIndex::start_of(self.status.log_end.participation()).max(self.status.horizon.kept_from)
-    }
-
     /// The current state if it is full, and otherwise the state at our join, once that is known.
     pub fn latest_full_state(&self) -> Result<Option<State>> {
         self.status.state.full().map_or_else(|| self.state_at_join(), |it| Ok(Some(it.state())))
@@ -314,7 +292,7 @@ impl View {
         Ok(self.meta(row.event)?.under_full_state.map(|result| result.after))
     }
 
-    pub(super) fn own_states_of_parents(&self, event: &Event) -> Result<Vec<State>> {
+    pub(in crate::view) fn own_states_of_parents(&self, event: &Event) -> Result<Vec<State>> {
         self.states_of_parents(event, own_state_after)
     }
 

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use wade_graph::{Event, EventIndex, FullState, Graph, Prefix};
 
-use crate::{Lacking, Result, StateIds, View, full_state::full, join_boundary::own_state_after};
+use crate::{Lacking, Result, StateIds, View, full_state::full, our_join::own_state_after};
 
 impl View {
     /// The events that a witness speaks against by telling `theirs` as the state before `event`, where we have `ours`.

@@ -8,9 +8,9 @@ use wade_graph::{AuthEvents, Event, Graph, Prefix, State, resolve};
 
 use crate::{
     Result, View,
-    guesses::known_state_after,
     join_boundary::seems_newer,
     more_readers::{access, admits_more_readers},
+    our_join::known_state_after,
     scratch::Scratch,
 };
 

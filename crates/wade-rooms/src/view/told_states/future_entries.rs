@@ -5,13 +5,9 @@
 //! witness may take out what seems newer than the event, if we have it from elsewhere and cannot lose it.
 
 use wade_graph::{Entry, Event, Graph, Prefix, State, resolve};
-use wade_store::rooms::LogIndex;
 
 use crate::{
-    Result, View,
-    ancestry::{Descent, has_state_from},
-    join_boundary::{own_state_after, seems_newer},
-    scratch::Scratch,
+    Result, View, join_boundary::seems_newer, our_join::own_state_after, scratch::Scratch,
 };
 
 impl View {
@@ -45,16 +41,5 @@ impl View {
             }
         }
         Ok(self.implied_by_levels(scratch, event, thinned, supplied)?.is_empty())
-    }
-
-    /// The depth and time of such an event are only claims, and must not cost that state an entry.
-    pub(super) fn may_lead_to_state_at_join(&self, event: &Event) -> Result<bool> {
-        let start = LogIndex::start_of(self.status.log_end.participation());
-        let row = self.meta(event.index)?.log_index;
-        if row.is_some_and(|row| row.participation() < start.participation()) {
-            return Ok(true);
-        }
-        let Some(join) = self.store().log_row(self.number(), start)? else { return Ok(false) };
-        Ok(has_state_from(self, join.event, event.index)? != Descent::No)
     }
 }

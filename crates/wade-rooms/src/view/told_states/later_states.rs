@@ -4,10 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use wade_graph::{Event, EventIndex, FullState, Graph, Prefix};
 
-use crate::{
-    Result, StateIds, View,
-    join_boundary::{own_state_after, seems_newer},
-};
+use crate::{Result, StateIds, View, join_boundary::seems_newer, our_join::own_state_after};
 
 impl View {
     /// Those of the `supplied` states from which the one at our join derives.
@@ -15,7 +12,7 @@ impl View {
         let mut behind = Vec::new();
         for &index in supplied {
             let event = self.event(index)?;
-            if self.is_at_join(&event)? && self.may_lead_to_state_at_join(&event)? {
+            if self.has_only_a_told_state(&event)? && self.may_lead_to_state_at_join(&event)? {
                 behind.push(index);
             }
         }

@@ -9,9 +9,7 @@ use ruma::events::StateEventType::RoomPowerLevels;
 use wade_graph::{AuthEvents, Edits, Entry, Event, Graph, Prefix, Slot, State, cites};
 
 use crate::{
-    Result, View,
-    join_boundary::{own_state_after, seems_newer},
-    scratch::Scratch,
+    Result, View, join_boundary::seems_newer, our_join::own_state_after, scratch::Scratch,
 };
 
 impl View {
@@ -27,7 +25,7 @@ impl View {
         let mut edits = Edits::new();
         let levels = state.event(scratch, Slot::of(RoomPowerLevels))?;
         let Some((then, first)) = self.own_state_after_levels(levels)? else { return Ok(edits) };
-        if first.is_some() && self.is_at_join(event)? {
+        if first.is_some() && self.has_only_a_told_state(event)? {
             return Ok(edits);
         }
         for change in state.diff(scratch, fuller, Prefix::ALL)? {

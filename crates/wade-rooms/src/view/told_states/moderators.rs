@@ -7,7 +7,7 @@ use wade_graph::{AuthEvents, Membership, Slot};
 
 use crate::{
     MAX_MODERATORS, Result, View,
-    engine::{is_public_in, moderators_in},
+    state_settings::{is_public_in, moderators_in},
 };
 
 impl View {

@@ -1,6 +1,9 @@
 //! Making sense of peer-supplied states.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::{BuildHasher, RandomState},
+};
 
 use wade_graph::{
     Edits, Entry, EventHash, EventIndex, FullState, Graph, HistoryVisibility, Listed, Membership,
@@ -138,14 +141,7 @@ impl View {
     /// Whether `ids` are exactly the events of `state`.
     pub fn is_same(&self, state: FullState, ids: &StateIds) -> Result<bool> {
         match ids {
-            StateIds::Whole(events) => {
-                for entry in state.entries(self, Prefix::ALL) {
-                    if !events.contains(&entry?.hash) {
-                        return Ok(false);
-                    }
-                }
-                Ok(state.state().tally(self, Prefix::ALL)?.entries as usize == events.len())
-            }
+            StateIds::Whole(events) => self.is_listed_by(state, events),
             StateIds::Relative { base, removed, added } => {
                 let changes = base.state().diff(self, state.state(), Prefix::ALL)?;
                 let olds = BTreeSet::from_iter(changes.iter().filter_map(|c| Some(c.old?.hash)));
@@ -153,6 +149,26 @@ impl View {
                 Ok((&olds, &news) == (removed, added))
             }
         }
+    }
+
+    /// One witness after another lists the same state, and to read all of that takes a second.
+    fn is_listed_by(&self, state: FullState, events: &BTreeSet<EventHash>) -> Result<bool> {
+        let (digest, last) = (state.state().digest(self)?, &self.cache.caches.last_listed);
+        let known = last.lock().clone().filter(|(listed, ..)| *listed == digest);
+        if let Some((_, key, hash)) = known {
+            return Ok(key.hash_one(events) == hash);
+        } else if state.state().tally(self, Prefix::ALL)?.entries as usize != events.len() {
+            return Ok(false);
+        }
+        for entry in state.entries(self, Prefix::ALL) {
+            if !events.contains(&entry?.hash) {
+                return Ok(false);
+            }
+        }
+        let key = RandomState::new();
+        let hash = key.hash_one(events);
+        *last.lock() = Some((digest, key, hash));
+        Ok(true)
     }
 
     /// A whole list as its difference from an `earlier` one, from which `base` was assembled. Two

@@ -12,8 +12,8 @@ use wade_store::rooms::{Display, LogIndex};
 
 use crate::{
     Result, View,
-    engine::moderators_in,
     seal::{Seal, via_field},
+    state_settings::moderators_in,
 };
 
 /// How many moderators' servers are witnesses at most.
@@ -140,7 +140,11 @@ impl View {
                         && self.has_member_in(ours, server)?
             }
         };
-        Ok(if is_witness && self.is_at_join(event)? { Trust::Vouched } else { Trust::Stranger })
+        Ok(if is_witness && self.has_only_a_told_state(event)? {
+            Trust::Vouched
+        } else {
+            Trust::Stranger
+        })
     }
 
     /// The witnesses whose agreement is in doubt once `teller` has changed the state before `event`.
@@ -150,7 +154,7 @@ impl View {
         event: EventIndex,
     ) -> Result<Vec<OwnedServerName>> {
         let mut others = Vec::new();
-        if self.is_at_join(&*self.event(event)?)? {
+        if self.has_only_a_told_state(&*self.event(event)?)? {
             for server in
                 self.status.via.iter().cloned().chain(self.moderators_servers(MAX_MODERATORS)?)
             {

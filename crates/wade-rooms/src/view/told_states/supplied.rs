@@ -9,7 +9,9 @@ use wade_store::rooms::{Display, EventMeta, FullGround, LogIndex, StateBefore};
 
 use crate::{
     Result, View,
-    engine::{SUPPLIED_FIELD, SuppliedAt, decides_who_reads, moderators_in},
+    room_fields::{SUPPLIED_FIELD, SuppliedAt},
+    state_settings::moderators_in,
+    who_reads::decides_who_reads,
 };
 
 /// The heads that a join leaves uncited are merged within seconds, even at hundreds a second.

@@ -3,6 +3,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use rusqlite::{Connection, OpenFlags};
 use serde_json::json;
 use wade_store::Limits;
 
@@ -122,6 +123,31 @@ async fn one_flipped_bit_in_the_latest_message_is_not_backed_up_and_keeps_the_se
     }
 }
 
+/// The page that had the old name is put back, as if its next write had been acknowledged and dropped.
+#[tokio::test]
+#[should_panic(expected = "known issue: an older page passes for the present one")]
+async fn a_write_that_the_disk_has_dropped_is_noticed() {
+    let world = World::on_sqlite();
+    let mut server = world.wade().await;
+    let (ada, path) = (server.user("ada").await, server.data_dir().join("wade.sqlite"));
+    let profile = format!("/profile/{}/displayname", ada.id);
+    ada.put(&profile, json!({ "displayname": "zq-first" })).await.ok();
+    server.stop().await;
+    let older = fs::read(&path).unwrap();
+    server.start().await;
+    ada.put(&profile, json!({ "displayname": "zq-later" })).await.ok();
+    server.stop().await;
+    let mut bytes = fs::read(&path).unwrap();
+    let has_it = |page: &[u8]| page.windows(8).any(|bytes| bytes == b"zq-first");
+    let at = PAGE * older.chunks(PAGE).position(has_it).unwrap();
+    bytes[at..][..PAGE].copy_from_slice(&older[at..][..PAGE]);
+    fs::write(&path, bytes).unwrap();
+
+    let backup = server.command("backup").arg(world.folder("next")).output().unwrap();
+
+    assert!(!backup.status.success(), "known issue: an older page passes for the present one");
+}
+
 fn flip_a_bit(database: &Path) {
     let mut bytes = fs::read(database).unwrap();
     let at = bytes.windows(7).position(|bytes| bytes == b"Pay 100").unwrap();
@@ -151,18 +177,27 @@ async fn a_room_that_cannot_be_read_keeps_no_change_of_devices_from_being_announ
     peer.is_sent_edu_with("Ada's key").await;
 }
 
+fn last_position(server: &Server) -> i64 {
+    let path = server.data_dir().join("wade.sqlite");
+    let database = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY).unwrap();
+    database.query_one("SELECT MAX(position) FROM recent", (), |row| row.get(0)).unwrap()
+}
+
 /// Leaves the server killed, with a flipped bit in the commit of one of Ada's two filters.
 async fn with_a_damaged_log(world: &World, filters: [&str; 2]) -> (Server, User) {
     let mut server = world.wade().await;
     let ada = server.user("ada").await;
-    let note = || fs::read(server.data_dir().join("last-commit")).ok();
     for field in filters {
-        let before = note();
         ada.post(&format!("/user/{}/filter", ada.id), json!({ "event_fields": [field] }))
             .await
             .ok();
-        eventually("the commit is noted", async || (note() != before).then_some(())).await;
     }
+    // The note trails the commits, so any earlier one may be what changes it.
+    let is_noted = async || {
+        let note = fs::read_to_string(server.data_dir().join("last-commit")).ok()?;
+        (note.split_once(' ')?.0.parse() == Ok(last_position(&server))).then_some(())
+    };
+    eventually("the last commit is noted", is_noted).await;
     server.kill();
     flip_a_bit(&server.data_dir().join("wade.sqlite-wal"));
     (server, ada)
@@ -188,10 +223,22 @@ async fn a_damaged_commit_in_the_middle_of_the_log_is_not_dropped_in_silence() {
     starts_only_once_the_operator_agrees(server, &ada, "-wal: the database is damaged").await;
 }
 
+/// The server commits things of its own too, and now and then one has followed the damaged commit.
+fn end_at_the_damaged_commit(log: &Path) {
+    const HEADER: usize = 32;
+    const FRAME: usize = 24 + PAGE;
+    let bytes = fs::read(log).unwrap();
+    let at = bytes.windows(7).position(|bytes| bytes == b"Pay 900").unwrap();
+    let mut frames = (at - (at - HEADER) % FRAME..).step_by(FRAME);
+    let last = frames.find(|&frame| bytes[frame + 4..frame + 8] != [0; 4]).unwrap();
+    fs::write(log, &bytes[..last + FRAME]).unwrap();
+}
+
 #[tokio::test]
 async fn a_damaged_commit_at_the_end_of_the_log_is_not_dropped_in_silence() {
     let world = World::on_sqlite();
     let (server, ada) = with_a_damaged_log(&world, ["Earlier", "Pay 100"]).await;
+    end_at_the_damaged_commit(&server.data_dir().join("wade.sqlite-wal"));
     assert!(complaint(server.command("backup").arg(world.folder("next"))).contains("lost commits"));
     let url = format!("postgres:///wade?user=wade&host={}", world.folder("socket").display());
     let migrate = complaint(server.command("migrate").env("WADE_STORAGE__URL", url));

@@ -54,6 +54,33 @@ async fn no_one_time_key_is_given_twice_despite_races_and_a_crash() {
 }
 
 #[tokio::test]
+async fn claims_for_overlapping_groups_of_users_give_each_key_once() {
+    let server = World::new().wade().await;
+    let mut users = Vec::new();
+    for name in ["ada", "bob", "cy"] {
+        let user = server.user(name).await;
+        let keys =
+            json!({ "one_time_keys": keys_named(0..6), "fallback_keys": keys_named(["spare"]) });
+        user.post("/keys/upload", keys).await.ok();
+        users.push(user);
+    }
+    let claim_without = async |place: usize| {
+        let others = users.iter().filter(|user| user.id != users[place % 3].id);
+        let wanted = others.map(|it| (&it.id, json!({ &it.device_id: "signed_curve25519" })));
+        let body = json!({ "one_time_keys": Value::from_iter(wanted) });
+        users[place % 3].post("/keys/claim", body).await.ok()
+    };
+    let answers = join_all((0..12).map(claim_without)).await;
+    for user in &users {
+        let keys = answers.iter().map(|it| &it["one_time_keys"][&user.id][&user.device_id]);
+        let keys = keys.filter_map(Value::as_object).flat_map(|keys| keys.values());
+        let mut names = Vec::from_iter(keys.filter_map(|key| key["key"].as_str()));
+        names.sort_unstable();
+        assert_eq!(names, ["0", "1", "2", "3", "4", "5", "spare", "spare"]);
+    }
+}
+
+#[tokio::test]
 async fn a_device_cannot_store_keys_without_bound() {
     let server = World::new().wade().await;
     let ada = server.user("ada").await;

@@ -1,6 +1,7 @@
 //! Finding events by their relations, their dates and their words.
 
 mod context;
+mod filters;
 mod old_events;
 mod relations;
 mod reports;

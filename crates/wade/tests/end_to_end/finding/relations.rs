@@ -308,3 +308,51 @@ async fn replies_are_found_though_their_root_is_an_ignored_or_erased_users() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_thread_does_not_count_the_replies_that_a_ban_or_an_erasure_has_taken() {
+    let server = World::new().wade().await;
+    let (ada, room) = &public_room(&server).await;
+    let (eve, gil) = (server.user("eve").await, server.user("gil").await);
+    let root = ada.say(room, "Root").await;
+    for user in [&eve, &gil] {
+        user.join(room, server.name()).await;
+        reply(user, room, &root, "Gone soon").await;
+    }
+    reply(ada, room, &root, "Last").await;
+    let ban = json!({ "user_id": eve.id, "org.matrix.msc4293.redact_events": true });
+    ada.post(&format!("/rooms/{room}/ban"), ban).await.ok();
+    let erase = format!("/_synapse/admin/v1/deactivate/{}", gil.id);
+    server
+        .client()
+        .with_token(&server.operator_token())
+        .post(&erase, json!({ "erase": true }))
+        .await
+        .ok();
+    let bob = server.user("bob").await;
+    bob.join(room, server.name()).await;
+
+    for (user, count) in [(ada, 2), (&bob, 1)] {
+        let listed = user.get(&v1(room, "threads")).await.ok();
+        assert_eq!(listed["chunk"][0]["unsigned"]["m.relations"]["m.thread"]["count"], count);
+    }
+}
+
+#[tokio::test]
+async fn a_list_of_threads_goes_on_past_hundreds_of_replies_to_one_and_has_their_edits() {
+    let server = World::new().wade().await;
+    let (ada, room) = &public_room(&server).await;
+    let [quiet, busy] = [ada.say(room, "Quiet").await, ada.say(room, "Busy").await];
+    let fix = edit(ada, room, &reply(ada, room, &quiet, "Typo").await, "Fixed").await;
+    // The first read of the index ends with the last of them.
+    for _ in 0..8 {
+        join_all((0..32).map(|_| reply(ada, room, &busy, "Hear, hear"))).await;
+    }
+
+    let listed = &ada.get(&v1(room, "threads")).await.ok()["chunk"];
+
+    assert_eq!(texts(listed, "/event_id"), [busy, quiet]);
+    let [busy, quiet] = [0, 1].map(|nth| &listed[nth]["unsigned"]["m.relations"]["m.thread"]);
+    assert_eq!([&busy["count"], &quiet["count"]], [256, 1]);
+    assert_eq!(quiet["latest_event"]["unsigned"]["m.relations"]["m.replace"]["event_id"], fix);
+}

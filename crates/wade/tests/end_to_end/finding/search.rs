@@ -149,3 +149,48 @@ async fn a_japanese_word_is_found_only_where_its_letters_stand_together() {
     ada.say(room, "いいですか").await;
     assert_eq!(bodies(ada, "すいか").await, ["すいかが好き"]);
 }
+
+#[tokio::test]
+async fn a_search_finds_what_was_said_since_the_last_one() {
+    let server = World::new().wade().await;
+    let (ada, room) = &public_room(&server).await;
+    assert!(bodies(ada, "flux").await.is_empty());
+    ada.say(room, "Flux").await;
+    assert_eq!(bodies(ada, "flux").await, ["Flux"]);
+    chatter(ada, room).await;
+    ada.get(&v1(room, "threads")).await.ok();
+    assert_eq!(bodies(ada, "flux").await, ["Flux"]);
+    ada.say(&ada.create_public_room().await, "More flux").await;
+    assert_eq!(bodies(ada, "flux").await, ["More flux", "Flux"]);
+}
+
+#[tokio::test]
+async fn pages_give_each_match_once_though_the_first_does_not_count_them_all() {
+    let server = World::new().wade().await;
+    let ada = &server.user("ada").await;
+    let mut said = Vec::new();
+    for nth in 0..80 {
+        let room = ada.create_room(json!({})).await;
+        for text in ["Flux", &format!("Flux{}", " again".repeat(nth % 7))] {
+            said.push(ada.say(&room, text).await);
+        }
+    }
+    said.sort_unstable();
+
+    for order in ["recent", "rank"] {
+        let context = json!({ "before_limit": 0, "after_limit": 0 });
+        let criteria = json!({
+            "search_term": "flux", "order_by": order, "filter": { "limit": 30 }, "event_context": context,
+        });
+        let mut page = search(ada, criteria.clone(), None).await;
+        let mut found = texts(&page["results"], "/result/event_id");
+        assert_eq!(found.len(), 30);
+        assert!((100..160).contains(&page["count"].as_u64().unwrap()), "{}", page["count"]);
+        while let Some(token) = page["next_batch"].as_str() {
+            page = search(ada, criteria.clone(), Some(token)).await;
+            found.extend(texts(&page["results"], "/result/event_id"));
+        }
+        found.sort_unstable();
+        assert_eq!(found, said, "{order}");
+    }
+}

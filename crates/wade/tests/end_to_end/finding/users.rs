@@ -2,7 +2,10 @@
 
 use serde_json::json;
 
-use crate::harness::{User, World, texts};
+use crate::{
+    appservices::bridge::{AS_TOKEN, Bridge, LOGIN_TYPE},
+    harness::{Server, User, World, texts},
+};
 
 async fn find(user: &User, term: &str) -> Vec<String> {
     let found = user.post("/user_directory/search", json!({ "search_term": term })).await.ok();
@@ -63,4 +66,74 @@ async fn a_user_with_a_nickname_is_found_by_the_name_that_they_are_listed_under(
         assert_eq!(find(&ada, term).await, [carla.id.as_str()], "{term}");
         assert!(find(&eve, term).await.is_empty());
     }
+}
+
+#[tokio::test]
+async fn a_closed_community_finds_its_own_members_though_they_share_no_room() {
+    let world = World::new();
+    let mut home = Server::new(&world);
+    let bridge = Bridge::start(home.client()).await;
+    home.set("appservices.registrations", [bridge.register(&world, "")]).start().await;
+    let (ada, carla, gone) =
+        (home.user("ada").await, home.user("cg77").await, home.user("carl").await);
+    let name = json!({ "displayname": "Carla Gomez" });
+    carla.put(&format!("/profile/{}/displayname", carla.id), name).await.ok();
+    let operator = home.client().with_token(&home.operator_token());
+    operator.post(&format!("/_synapse/admin/v1/deactivate/{}", gone.id), json!({})).await.ok();
+    let ghost = json!({ "type": LOGIN_TYPE, "username": "irc_carl" });
+    home.client().with_token(AS_TOKEN).post("/register", ghost).await.ok();
+    assert!(find(&ada, "carl").await.is_empty());
+
+    home.set("user_directory.all_local_users", true).crash_and_restart().await;
+
+    assert_eq!(find(&ada, "carl").await, [carla.id.as_str()]);
+    carla.join(&ada.create_public_room().await, home.name()).await;
+    assert_eq!(find(&ada, "cg7").await, [carla.id.as_str()]);
+}
+
+#[tokio::test]
+async fn a_search_follows_what_has_changed_in_rooms_and_profiles_since_the_last_one() {
+    let hub = World::new().wade().await;
+    let (ada, eve) = (hub.user("ada").await, hub.user("eve").await);
+    let (room, only_ada) = (ada.create_room(json!({})).await, [ada.id.as_str()]);
+    let open = |rule| ada.set_state(&room, "m.room.join_rules", json!({ "join_rule": rule }));
+    assert!(find(&eve, "ada").await.is_empty());
+    open("public").await;
+    assert_eq!(find(&eve, "ada").await, only_ada);
+
+    assert!(find(&eve, "countess").await.is_empty());
+    rename(&ada, &room, "Countess").await;
+    assert_eq!(find(&eve, "countess").await, only_ada);
+
+    let name = json!({ "displayname": "Lovelace" });
+    ada.put(&format!("/profile/{}/displayname", ada.id), name).await.ok();
+    rename(&ada, &room, "Countess").await;
+    assert_eq!(find(&eve, "lovelace").await, only_ada);
+
+    open("invite").await;
+    assert!(find(&eve, "ada").await.is_empty());
+    ada.act(&room, "invite", &eve).await.ok();
+    assert!(find(&eve, "ada").await.is_empty());
+    eve.join(&room, hub.name()).await;
+    assert_eq!(find(&eve, "ada").await, only_ada);
+    eve.leave(&room).await;
+    assert!(find(&eve, "ada").await.is_empty());
+}
+
+#[tokio::test]
+async fn an_account_is_found_from_its_creation_and_only_while_it_is_in_use() {
+    let mut home = Server::new(&World::new());
+    home.set("user_directory.all_local_users", true).start().await;
+    let (ada, operator) =
+        (home.user("ada").await, home.client().with_token(&home.operator_token()));
+    assert!(find(&ada, "carl").await.is_empty());
+    let carl = home.user("carl").await;
+    assert_eq!(find(&ada, "carl").await, [carl.id.as_str()]);
+    for is_locked in [true, false] {
+        let account = format!("/_synapse/admin/v2/users/{}", carl.id);
+        operator.put(&account, json!({ "locked": is_locked })).await.ok();
+        assert_eq!(find(&ada, "carl").await.is_empty(), is_locked);
+    }
+    operator.post(&format!("/_synapse/admin/v1/deactivate/{}", carl.id), json!({})).await.ok();
+    assert!(find(&ada, "carl").await.is_empty());
 }

@@ -10,6 +10,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use super::{Client, eventually};
 
 const LOG_LINES_ON_FAILURE: usize = 80;
+const BROKEN_INVARIANT: &str = "panicked at crates/wade-rooms/src/engine/flows/invariants.rs";
 
 /// A server's process, killed on drop.
 pub(crate) struct Process {
@@ -69,11 +70,14 @@ impl Drop for Process {
         // Both fail only if the process is already gone.
         _ = self.child.kill();
         _ = self.child.wait();
+        let log = fs::read_to_string(&self.log).unwrap_or_default();
         if thread::panicking() {
-            let log = fs::read_to_string(&self.log).unwrap_or_default();
             let lines: Vec<_> = log.lines().collect();
             let end = &lines[lines.len().saturating_sub(LOG_LINES_ON_FAILURE)..];
             eprintln!("---- {}\n{}", self.log.display(), end.join("\n"));
+        } else if let Some(at) = log.find(BROKEN_INVARIANT) {
+            // The room's writer goes on after a panic, so the test may have noticed nothing.
+            panic!("{}", Vec::from_iter(log[at..].lines().take(2)).join("\n"));
         }
     }
 }

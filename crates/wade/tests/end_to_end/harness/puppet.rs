@@ -81,21 +81,26 @@ impl Puppet {
 
     /// One that announces gossip. Its streams stay open, and pass nothing on.
     pub(crate) async fn censoring_gossip(world: &World) -> Self {
-        Self::start(world, "127.0.0.1", Router::new(), true).await
+        Self::announcing(world, &["relay"]).await
+    }
+
+    /// One whose key lists these `extensions`, though it serves none of them.
+    pub(crate) async fn announcing(world: &World, extensions: &[&str]) -> Self {
+        Self::start(world, "127.0.0.1", Router::new(), extensions).await
     }
 
     pub(super) async fn on_host(world: &World, host: &str, more: Router) -> Self {
-        Self::start(world, host, more, false).await
+        Self::start(world, host, more, &[]).await
     }
 
-    async fn start(world: &World, host: &str, more: Router, is_censor: bool) -> Self {
+    async fn start(world: &World, host: &str, more: Router, extensions: &[&str]) -> Self {
         // The name has the port in it, which is known only once the router is listening.
         let (keys, inbox) = (Arc::new(OnceLock::new()), watch::Sender::default());
         let publish = async |State(keys): State<Arc<OnceLock<Value>>>| Json(keys.get().cloned());
         let stream = async |State(it): State<watch::Sender<Inbox>>| {
             it.subscribe().wait_for(|inbox| !inbox.is_stream_paused).await.unwrap().stream.clone()
         };
-        let stream = if is_censor { get(empty_stream) } else { get(stream) };
+        let stream = if extensions.contains(&"relay") { get(empty_stream) } else { get(stream) };
         let router = more
             .route(STREAM, stream.with_state(inbox.clone()))
             .route("/_matrix/key/v2/server", get(publish).with_state(keys.clone()))
@@ -108,7 +113,7 @@ impl Puppet {
         let name = format!("{host}:{}", site.port());
 
         let identity = Identity::from_seed(name.parse().unwrap(), "1".into(), &rand::random());
-        keys.set(announcing(&identity, if is_censor { &["relay"] } else { &[] })).unwrap();
+        keys.set(announcing(&identity, extensions)).unwrap();
         Self::with_identity(world, identity, inbox)
     }
 
@@ -192,6 +197,10 @@ impl Puppet {
     pub(crate) async fn visit_with(&self, server: &str, room: &str, lines: String) -> Listening {
         self.inbox.send_modify(|inbox| inbox.stream = lines);
         let request = gossip::Request::new(room.parse().unwrap(), gossip::Role::Guest);
+        self.listen(server, request).await
+    }
+
+    pub(crate) async fn listen(&self, server: &str, request: gossip::Request) -> Listening {
         let server = server.try_into().unwrap();
         self.transport.listen(server, request, TIMEOUT, TIMEOUT).await.unwrap()
     }

@@ -202,6 +202,18 @@ impl Server {
         self.process.as_ref().expect("the server is running").signal(signal);
     }
 
+    /// Has it read its settings again, and gives the line of the log that says how that has ended.
+    pub(crate) async fn reload(&mut self) -> String {
+        let before = self.log().len();
+        self.command("serve");
+        self.signal(Signal::HUP);
+        let is_outcome = |line: &&str| {
+            line.contains("settings are reloaded") || line.contains("the old settings")
+        };
+        let outcome = async || self.log()[before..].lines().find(is_outcome).map(str::to_owned);
+        eventually("the settings have been read again", outcome).await
+    }
+
     pub(crate) async fn started(mut self) -> Self {
         self.start().await;
         self

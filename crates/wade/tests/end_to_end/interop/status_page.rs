@@ -36,6 +36,10 @@ async fn an_admin_watches_a_room_turn_full_and_a_peer_fail_and_a_user_sees_nothi
     hub.kill();
     ada.say(&room, "Anybody there?").await;
     read(&mut page, "#peers", "failing for").await;
+    read(&mut page, "#peers .detail", "ago: ").await;
+    page.does("click", json!({ "selector": "#rooms a" })).await;
+    read(&mut page, "#comparison-summary", "1 of 1 asked, 0 level").await;
+    read(&mut page, "#compared", hub.name()).await;
     read(&mut page, "#disk", "Open Hardware").await;
     read(&mut page, "#plots", "peak").await;
     page.screenshot("status-full.png").await;

@@ -198,6 +198,37 @@ async fn the_feed_completes_the_first_screen_when_a_late_key_comes() {
 }
 
 #[tokio::test]
+async fn the_feed_completes_the_first_screen_by_a_witnesses_key_if_a_sender_stalls() {
+    let world = World::new();
+    let ((hub, gate), (slow, slow_gate), newcomer) =
+        tokio::join!(world.gated_wade(), world.gated_wade(), world.wade());
+    let ((ada, room), sam, bob) =
+        tokio::join!(public_room(&hub), slow.user("sam"), newcomer.user("bob"));
+    sam.join(&room, hub.name()).await;
+    for number in 0..30 {
+        let earlier = ada.say(&room, &format!("Earlier {number}")).await;
+        if number == 27 {
+            sam.sees(&room, &earlier).await;
+            ada.sees(&room, &sam.say(&room, "Hello").await).await;
+        }
+    }
+    for way in ["/event", "/get_missing_events/", "/backfill/", "/state", ".heads/"] {
+        gate.hold(way);
+    }
+    slow_gate.hold("/_matrix/");
+
+    bob.join(&room, hub.name()).await;
+
+    let path = format!("/rooms/{room}/messages?dir=b&limit=5");
+    let screen = async || {
+        let bodies = texts(&bob.get(&path).await.ok()["chunk"], "/content/body").join(", ");
+        bodies.contains("Earlier 27").then_some(bodies)
+    };
+    let screen = eventually("the first screen is whole", screen).await;
+    assert_eq!(screen, "Earlier 29, Earlier 28, Hello, Earlier 27");
+}
+
+#[tokio::test]
 async fn a_feed_outlasts_a_lull_while_few_servers_know_of_the_join() {
     let world = World::new();
     let ((hub, gate), newcomer) = tokio::join!(world.gated_wade(), world.wade());

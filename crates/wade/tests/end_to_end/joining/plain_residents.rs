@@ -38,9 +38,15 @@ async fn lists_for_a_join_on_many_branches(meddle: impl Fn(&Gate, &str)) -> usiz
     let events = branches(pen, &ada, &fork).await;
     push(&puppet, &hub, &Vec::from_iter(events.iter().map(pdu))).await.ok();
     meddle(&gate, &fork);
+    gate.hold("/state_ids/");
 
     bob.join(&room, hub.name()).await;
 
+    // Each is fetched by itself, and one that came after so small a state would need its own list.
+    for head in &events[1..] {
+        newcomer.logs(&format!("added an event to the graph id={}", head.id())).await;
+    }
+    gate.release();
     converge(&bob, &ada, &room).await;
     gate.requests().iter().filter(|it| it.contains("/state_ids/")).count()
 }

@@ -27,7 +27,8 @@ use ruma::{
 use serde_json::{Value, json};
 use wade_graph::Verified;
 use wade_protocol::{
-    auth_events, chunk, delegation, feed, gossip, heads, member, missed, present, servers, states,
+    auth_events, chunk, delegation, feed, gossip, heads, member, missed, present, primer, servers,
+    states,
 };
 
 use self::Conduct::{Acts, Flagged, Refused, Same};
@@ -112,6 +113,7 @@ const UNRELATED: &[&str] = &[
     "/_synapse/admin/v1/suspend/",
     "/_synapse/admin/v1/user/redact_status/",
     "/_synapse/admin/v1/user/{user_id}/media/",
+    "/_synapse/admin/v1/user_reports",
     "/_synapse/admin/v1/username_available",
     "/_synapse/admin/v1/users/",
     "/_synapse/admin/v1/whois/",
@@ -120,6 +122,7 @@ const UNRELATED: &[&str] = &[
     "/_synapse/admin/v2/users",
     "/_synapse/admin/v3/users",
     "/_wade/admin/v1/invites",
+    "/_wade/admin/v1/peers/",
     "/_wade/admin/v1/registration/open",
     "/_wade/admin/v1/reports",
     // These show the resync itself, and `operating::status` checks what they say of it.
@@ -288,11 +291,17 @@ async fn admin(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
     let about = |room: &str| path.replace("{room_id}", room);
 
     Some(match route.replace("/_synapse/admin", "").as_str() {
-        "GET /v1/rooms/{room_id}/members" | "GET /v1/rooms/{room_id}/state" => {
+        "GET /v1/rooms/{room_id}/members"
+        | "GET /v1/rooms/{room_id}/state"
+        | "GET /_wade/admin/v1/rooms/{room_id}/servers" => {
             (Refused, operator.get(&about(room)).await)
         }
         "GET /v1/rooms" | "GET /v1/rooms/{room_id}" | "GET /v1/room/{room_id}/media" => {
             (Flagged, operator.get(&about(room)).await)
+        }
+        "POST /v1/join/{room_id_or_alias}" => {
+            let user = json!({ "user_id": newcomer.user("conscript").await.id });
+            (Acts, operator.post(&path.replace("{room_id_or_alias}", room), user).await)
         }
         "GET /v1/rooms/{room_id}/block" => (Same, operator.get(&about(room)).await),
         "POST /v1/rooms/{room_id}/make_room_admin" => {
@@ -381,6 +390,10 @@ async fn federation(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
         "POST /org.riverbendcommons.heads" => {
             (Same, peer.ask(us, heads::Request::new(room, vec![])).await)
         }
+        "POST /org.riverbendcommons.head_digests" => {
+            let rooms = vec![(room, ruma::serde::Base64::new(vec![0; 16]))];
+            (Same, peer.ask(us, wade_protocol::head_digests::Request::new(rooms)).await)
+        }
         "POST /org.riverbendcommons.missed" => {
             (Acts, peer.ask(us, missed::Request::new(room, vec![id], Default::default())).await)
         }
@@ -411,6 +424,7 @@ async fn federation(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
         "GET /org.riverbendcommons.chunk" => {
             (Same, peer.ask(us, chunk::Request::new(room, 1, "A".repeat(43))).await)
         }
+        "GET /org.riverbendcommons.primer" => (Same, peer.ask(us, primer::Request::new(1)).await),
         "GET /query/directory" => {
             let request = get_room_information::v1::Request::new(scene.alias.parse().unwrap());
             (Same, peer.ask(us, request).await)

@@ -118,6 +118,34 @@ async fn a_dead_servers_own_membership_and_old_messages_need_no_notary() {
     assert_eq!(scroll_back(&scene.bob, &scene.room).await, ["Goodbye", "Welcome"]);
 }
 
+/// The late setting makes each page need its states, and each of those has another keyless topic. Cy's server
+/// has none of that history, and says so.
+#[tokio::test]
+async fn history_has_every_message_of_the_living_between_a_dead_moderators_changes() {
+    let mut scene = Scene::new(Trusts::Nobody).await;
+    let (ada, room, latecomer) = (&scene.ada, &scene.room, scene.world.wade().await);
+    let mut said = Vec::from_iter((0..10).map(|number| number.to_string()));
+    for text in &said {
+        ada.sees(room, &scene.dan.set_topic(room, text).await).await;
+        scene.dan.sees(room, &ada.say(room, text).await).await;
+    }
+    ada.set_topic(room, "Lathes").await;
+    let setting = json!({ "history_visibility": "world_readable" });
+    ada.set_state(room, "m.room.history_visibility", setting).await;
+    // More than a joiner fetches.
+    for number in 0..30 {
+        ada.set_topic(room, &number.to_string()).await;
+    }
+    let cy = latecomer.user("cy").await;
+    cy.join(room, scene.hub.name()).await;
+    converge(&cy, ada, room).await;
+
+    scene.dans_server_dies_and_bob_joins().await;
+
+    said.push("Welcome".into());
+    assert_eq!(scroll_back(&scene.bob, &scene.room).await, said);
+}
+
 /// Bob's server is given the secret whole, for the sake of Cy.
 #[tokio::test]
 async fn a_setting_that_is_left_out_of_history_for_want_of_a_key_opens_nothing() {

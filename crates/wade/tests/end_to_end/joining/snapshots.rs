@@ -155,6 +155,21 @@ async fn a_resident_whose_chunks_are_useless_is_asked_in_the_standard_way() {
 }
 
 #[tokio::test]
+async fn a_chunk_whose_connection_breaks_is_asked_for_again_before_the_resident_is_given_up() {
+    let world = World::new();
+    let (crowd, newcomer) = tokio::join!(Crowd::new(&world), world.wade());
+    crowd.gate.lose_answers(CHUNK);
+
+    newcomer.user("bob").await.join(&crowd.room, crowd.hub.name()).await;
+
+    newcomer.logs("the state before it is still unknown").await;
+    let mut chunks = crowd.gate.requests();
+    chunks.retain(|line| line.contains(CHUNK));
+    let times = |chunk: &String| chunks.iter().filter(|it| *it == chunk).count();
+    assert!(chunks.iter().map(times).max() >= Some(3), "{chunks:?}");
+}
+
+#[tokio::test]
 async fn after_a_crash_only_the_missing_chunks_are_fetched() {
     let world = World::new();
     let (crowd, mut newcomer) = tokio::join!(Crowd::new(&world), world.wade());

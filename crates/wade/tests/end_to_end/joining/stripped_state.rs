@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use super::{converge, promote, public_room, scroll_back};
-use crate::harness::{Puppet, Speaks, User, World, escape, eventually};
+use crate::harness::{Gate, Puppet, Speaks, User, World, escape, eventually, texts};
 
 const ACL: &str = "m.room.server_acl";
 
@@ -65,6 +65,38 @@ async fn our_users_cannot_redact_the_server_acl() {
     assert_eq!(redact(&ada, &room, &acl).await, 403);
     let path = format!("/rooms/{room}/send/m.room.redaction/1");
     assert_eq!(ada.put(&path, json!({ "redacts": acl })).await.status, 403);
+}
+
+/// Only a Wade server gives an ACL whole that has been redacted, and a round asks 32 of them.
+#[tokio::test]
+async fn a_stripped_acl_is_found_whole_at_the_last_of_many_wade_servers() {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    let acl = ada.set_state(&room, ACL, json!({ "allow": ["*"] })).await;
+    let mut members = Vec::new();
+    for _ in 0..34 {
+        members.push(Puppet::announcing(&world, &["heads"]).await);
+        members.last().unwrap().join(&room, hub.name()).await;
+    }
+    let last = members.iter().max_by_key(|it| it.name()).unwrap();
+    let request = get_event::v1::Request::new(acl.as_str().try_into().unwrap());
+    last.keep(last.ask(hub.name(), request).await.ok()["pdus"][0].take());
+    blank(&gate, ACL);
+
+    bob.join(&room, hub.name()).await;
+
+    let is_whole = async || (bob.content(&room, ACL).await.ok()["allow"][0] == "*").then_some(());
+    eventually("it is whole", is_whole).await;
+}
+
+/// The server behind `gate` gives every event of that `kind` without its content.
+fn blank(gate: &Gate, kind: &'static str) {
+    gate.falsify("/_matrix/federation/", move |answer| {
+        let lists = answer.as_object_mut().into_iter().flat_map(|it| it.values_mut());
+        let events = lists.filter_map(Value::as_array_mut).flatten();
+        events.filter(|it| it["type"] == kind).for_each(|it| it["content"] = json!({}));
+    });
 }
 
 /// Cleo's server set the topic, and is cut off from the hub before Ada redacts it. Bob's server gets no
@@ -125,11 +157,7 @@ async fn a_topic_that_only_a_witness_has_blanked_is_shown_once_history_has_no_re
     for _ in 0..40 {
         ada.say(&room, "More").await;
     }
-    gate.falsify("/_matrix/federation/", |answer| {
-        let lists = answer.as_object_mut().into_iter().flat_map(|it| it.values_mut());
-        let events = lists.filter_map(Value::as_array_mut).flatten();
-        events.filter(|it| it["type"] == "m.room.topic").for_each(|it| it["content"] = json!({}));
-    });
+    blank(&gate, "m.room.topic");
 
     bob.join(&room, hub.name()).await;
     converge(&bob, &ada, &room).await;
@@ -156,6 +184,7 @@ async fn a_new_member_is_told_to_ask_again_for_an_old_message_until_our_absence_
     converge(&bob, &ada, &room).await;
     let (secret, kept) = (ada.say(&room, "My password").await, ada.say(&room, "My hobby").await);
     bob.sees(&room, &kept).await;
+    scroll_back(&bob, &room).await;
     bob.leave(&room).await;
     let member = format!("m.room.member/{}", bob.id);
     let is_out = async || ada.content(&room, &member).await.ok()["membership"] == "leave";
@@ -170,14 +199,24 @@ async fn a_new_member_is_told_to_ask_again_for_an_old_message_until_our_absence_
 
     let search = json!({ "search_categories": { "room_events": { "search_term": "password" } } });
     let (id, context) = (escape(&secret), format!("/rooms/{room}/context/{}", escape(&secret)));
-    let answers =
-        tokio::join!(cleo.event(&room, &id), cleo.get(&context), cleo.post("/search", search));
-    assert_eq!([answers.0.status, answers.1.status, answers.2.status], [503; 3]);
+    let page = async |from: &str| {
+        cleo.get(&format!("/rooms/{room}/messages?dir=f&limit=1000&from={from}")).await.ok()
+    };
+    let (event, context, found, waiting) = tokio::join!(
+        cleo.event(&room, &id),
+        cleo.get(&context),
+        cleo.post("/search", search),
+        page("")
+    );
+    assert_eq!([event.status, context.status, found.status], [503; 3]);
+    assert_eq!(waiting["chunk"], json!([]), "a page ends before it");
     assert_eq!(bob.event(&room, &escape(&kept)).await.ok()["content"]["body"], "My hobby");
 
     gate.release();
     let shown = async || Some(cleo.event(&room, &id).await).filter(|it| it.status != 503);
     assert_eq!(eventually("it is known", shown).await.ok()["content"], json!({}));
+    let rest = page(waiting["end"].as_str().unwrap()).await;
+    assert_eq!(texts(&rest["chunk"], "/content/body")[..2], ["My hobby", "More"]);
     assert_eq!(cleo.event(&room, &escape(&kept)).await.ok()["content"]["body"], "My hobby");
 }
 

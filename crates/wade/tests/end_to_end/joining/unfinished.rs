@@ -243,3 +243,51 @@ async fn another_users_resident_cannot_hang_our_messages_on_an_invented_parent()
     };
     tokio::join!(story(true, 1), story(true, 100), story(false, 1), story(false, 100));
 }
+
+#[tokio::test]
+async fn a_join_that_is_put_off_is_not_retried_before_the_resident_has_said() {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated_wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    let (other, asked) = (ada.create_public_room().await, room[1..].to_owned());
+    gate.answer_some(move |request| {
+        let refusal = match request.contains(&asked) {
+            true => r#"{"errcode": "M_LIMIT_EXCEEDED", "retry_after_ms": 300000}"#,
+            false => r#"{"errcode": "M_LIMIT_EXCEEDED", "retry_after_ms": 1}"#,
+        };
+        request.contains("/send_join/").then_some((429, refusal))
+    });
+    let sent = |room: &str| {
+        let is_its = |it: &&String| it.contains("/send_join/") && it.contains(&room[1..]);
+        gate.requests().iter().filter(is_its).count()
+    };
+
+    for _ in 0..5 {
+        assert_eq!(bob.try_join(&room, hub.name()).await.status, 429);
+    }
+
+    // Another join's retries show that these have had their time.
+    assert_eq!(bob.try_join(&other, hub.name()).await.status, 429);
+    eventually("the other join is retried", async || (sent(&other) >= 3).then_some(())).await;
+    assert_eq!(sent(&room), 5);
+}
+
+#[tokio::test]
+async fn five_requests_for_one_join_are_retried_no_more_often_than_one() {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated_wade(), world.wade());
+    let ((_, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    let refusal = r#"{"errcode": "M_LIMIT_EXCEEDED", "retry_after_ms": 1}"#;
+    gate.answer_some(move |request| request.contains("/send_join/").then_some((429, refusal)));
+    let sent = || gate.requests().iter().filter(|it| it.contains("/send_join/")).count();
+    let began = time::Instant::now();
+
+    for _ in 0..5 {
+        assert_eq!(bob.try_join(&room, hub.name()).await.status, 429);
+    }
+
+    let before = sent();
+    eventually("it is retried", async || (sent() >= before + 3).then_some(())).await;
+    // The third attempt comes after pauses of one second and two.
+    assert!(began.elapsed() >= Duration::from_secs(3));
+}

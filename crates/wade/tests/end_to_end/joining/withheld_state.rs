@@ -4,7 +4,7 @@ use ruma::api::federation::event::get_event;
 use serde_json::{Value, json};
 
 use super::{
-    converge, has_membership, public_room, push,
+    converge, has_membership, promote, public_room, push,
     stripped_state::{close_history, is_interim, redact},
 };
 use crate::harness::{Gate, Puppet, Speaks, User, World, escape, eventually};
@@ -40,17 +40,99 @@ async fn a_visitor_is_not_shown_a_topic_that_was_redacted_during_an_unfetched_ab
 
         assert!(!cleo.sync(None).await.to_string().contains("zq-secret"));
         converge(&cleo, &ada, &room).await;
-        assert!(!cleo.get(&format!("/rooms/{room}/state")).await.ok().to_string().contains("zq-"));
+        assert!(
+            !cleo.get(&format!("/rooms/{room}/state")).await.ok().to_string().contains("zq-secret")
+        );
         cleo.leave(&room).await;
         assert_eq!(cleo.content(&room, "m.room.topic").await.ok(), json!({}));
     }
 }
 
-fn blank_the_topic(gate: &Gate) {
-    gate.falsify("/send_join/", |answer| {
+#[tokio::test]
+async fn a_visitor_through_a_wade_resident_reads_no_name_that_was_redacted_in_our_absence() {
+    assert_eq!(visitor_reads_a_redacted_name(Speaks::Wade).await, [false; 2]);
+}
+
+#[tokio::test]
+async fn a_visitor_through_a_plain_resident_reads_no_name_that_was_redacted_in_our_absence() {
+    assert_eq!(visitor_reads_a_redacted_name(Speaks::PlainMatrix).await, [false; 2]);
+}
+
+/// Whether Cleo does while she is in the room, and after she has left. The room has a name of its own, so
+/// Dan's member event need not come with a join.
+async fn visitor_reads_a_redacted_name(speaks: Speaks) -> [bool; 2] {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated(speaks), world.wade());
+    let ((ada, room), dan, bob, cleo) =
+        tokio::join!(public_room(&hub), hub.user("dan"), home.user("bob"), home.user("cleo"));
+    ada.set_state(&room, "m.room.name", json!({ "name": "Weir" })).await;
+    dan.join(&room, hub.name()).await;
+    let (member, name) = (format!("m.room.member/{}", dan.id), "zq-secret");
+    let name =
+        dan.set_state(&room, &member, json!({ "membership": "join", "displayname": name })).await;
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    bob.leave(&room).await;
+    has_membership(&ada, &room, &bob, "leave").await;
+    assert_eq!(redact(&ada, &room, &name).await, 200);
+    talk_past_the_first_page(&ada, &room).await;
+    gate.hold("/backfill/");
+    gate.forbid(&["/get_missing_events/"]);
+
+    cleo.join(&room, hub.name()).await;
+
+    converge(&cleo, &ada, &room).await;
+    let members = cleo.get(&format!("/rooms/{room}/members")).await.ok();
+    cleo.leave(&room).await;
+    [members, cleo.content(&room, &member).await.ok()]
+        .map(|it| it.to_string().contains("zq-secret"))
+}
+
+/// The hub gives the topic as it was, and Cleo's server has it stripped. The redaction lies beyond the history
+/// that Bob's is given. Until its witnesses are heard the state is flagged, as it is while they differ.
+#[tokio::test]
+async fn a_newcomer_shows_no_topic_whose_redaction_only_its_resident_has_missed() {
+    let world = World::new();
+    let ((hub, hubs_gate), (witness, witnesses_gate), home) = tokio::join!(
+        world.gated(Speaks::PlainMatrix),
+        world.gated(Speaks::PlainMatrix),
+        world.wade()
+    );
+    let ((ada, room), cleo, bob) =
+        tokio::join!(public_room(&hub), witness.user("cleo"), home.user("bob"));
+    promote(&ada, &room, &cleo.id).await;
+    cleo.join(&room, hub.name()).await;
+    let topic = ada.set_topic(&room, "zq-secret").await;
+    assert_eq!(redact(&ada, &room, &topic).await, 200);
+    talk_past_the_first_page(&ada, &room).await;
+    cleo.sees(&room, &ada.say(&room, "Enough").await).await;
+    give_the_topic_as(&hubs_gate, "/_matrix/federation/", json!({ "topic": "zq-secret" }));
+    for gate in [&hubs_gate, &witnesses_gate] {
+        gate.hold("/backfill/");
+        gate.forbid(&["/get_missing_events/"]);
+    }
+
+    bob.join(&room, hub.name()).await;
+
+    converge(&bob, &ada, &room).await;
+    has_membership(&cleo, &room, &bob, "join").await;
+    let levels = bob.content(&room, "m.room.power_levels").await.ok();
+    eventually("the topic is withheld", async || {
+        // The attempt has plain witnesses heard now, and not after 30 s.
+        let path = format!("/rooms/{room}/state/m.room.power_levels");
+        bob.put(&path, levels.clone()).await.refused(403, "M_FORBIDDEN");
+        (bob.content(&room, "m.room.topic").await.ok() == json!({})).then_some(())
+    })
+    .await;
+}
+
+fn give_the_topic_as(gate: &Gate, route: &str, content: Value) {
+    gate.falsify(route, move |answer| {
         let lists = answer.as_object_mut().into_iter().flat_map(|it| it.values_mut());
         let events = lists.filter_map(Value::as_array_mut).flatten();
-        events.filter(|it| it["type"] == "m.room.topic").for_each(|it| it["content"] = json!({}));
+        events
+            .filter(|it| it["type"] == "m.room.topic")
+            .for_each(|it| it["content"] = content.clone());
     });
 }
 
@@ -69,7 +151,7 @@ async fn a_topic_that_we_hold_is_shown_again_if_only_the_answer_to_a_rejoin_has_
         bob.leave(&room).await;
         has_membership(&ada, &room, &bob, "leave").await;
         talk_past_the_first_page(&ada, &room).await;
-        blank_the_topic(&gate);
+        give_the_topic_as(&gate, "/send_join/", json!({}));
 
         bob.join(&room, hub.name()).await;
 

@@ -1,11 +1,13 @@
 //! What an operator does about users, rooms and files, from the command line, and what a
 //! room does through its policy server.
 
+mod ban_lists;
 mod invites;
 mod keys;
 mod media;
 mod notices;
 mod policy_servers;
+mod redacting_bans;
 mod reports;
 mod rooms;
 mod servers;

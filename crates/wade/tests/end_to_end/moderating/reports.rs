@@ -1,7 +1,7 @@
 use serde_json::json;
 
 use super::{line_with, wade};
-use crate::harness::World;
+use crate::harness::{World, texts};
 
 #[tokio::test]
 async fn reports_are_shown_with_what_was_said_and_cannot_steer_the_terminal() {
@@ -38,4 +38,28 @@ async fn an_author_cannot_blank_a_report_by_redacting_the_message() {
     assert_eq!(ada.event(&room, &abuse).await.ok()["content"], json!({}));
     let list = wade(&home, "reports list").await;
     assert!(list.contains("You fool"), "{list}");
+}
+
+#[tokio::test]
+async fn reports_of_users_are_listed_apart_filtered_and_dismissed_as_ketesa_does_it() {
+    const PATH: &str = "/_synapse/admin/v1/user_reports";
+    let server = World::new().wade().await;
+    let (ada, bob, eve) = tokio::join!(server.user("ada"), server.user("bob"), server.user("eve"));
+    let (operator, room) =
+        (server.client().with_token(&server.operator_token()), eve.create_public_room().await);
+    for target in
+        [format!("users/{}", eve.id), format!("users/{}", bob.id), format!("rooms/{room}")]
+    {
+        ada.post(&format!("/{target}/report"), json!({ "reason": "Rude" })).await.ok();
+    }
+    assert_eq!(operator.get(PATH).await.ok()["total"], 2);
+    assert_eq!(operator.get(&format!("{PATH}?user_id=eve")).await.ok()["total"], 0);
+
+    let found = operator.get(&format!("{PATH}?user_id=ada&target_user_id=eve")).await.ok();
+
+    assert_eq!(texts(&found["user_reports"], "/target_user_id"), [eve.id.as_str()]);
+    let one = format!("{PATH}/{}", found["user_reports"][0]["id"]);
+    assert_eq!(operator.get(&one).await.text("reason"), "Rude");
+    operator.delete(&one).await.ok();
+    assert_eq!(operator.get(PATH).await.ok()["total"], 1);
 }

@@ -290,3 +290,53 @@ async fn a_user_who_cannot_be_invited_is_given_no_power() {
     wade(&home, &format!("rooms block {room}")).await;
     is_refused("cy").await;
 }
+
+/// This is what Mjolnir's `shutdown room` sends.
+#[tokio::test]
+async fn a_shutdown_that_names_a_new_room_tells_the_users_by_a_notice() {
+    let server = World::new().wade().await;
+    let (ada, operator) =
+        (server.user("ada").await, server.client().with_token(&server.operator_token()));
+    let room = ada.create_public_room().await;
+    let body = json!({ "new_room_user_id": "@mjolnir:elsewhere.test", "block": true, "message": "It was spam" });
+
+    let path = format!("/_synapse/admin/v1/rooms/{room}");
+    let answer = operator.request(http::Method::DELETE, &path, body.to_string()).await.ok();
+
+    assert_eq!(answer["kicked_users"], json!([ada.id]));
+    let invites = ada.sync(None).await["rooms"]["invite"].take();
+    let notices =
+        ada.join(invites.as_object().unwrap().keys().next().unwrap(), server.name()).await;
+    assert!(ada.history(&notices).await[0].ends_with("It was spam"));
+    ada.try_join(&room, server.name()).await.refused(403, "M_FORBIDDEN");
+}
+
+#[tokio::test]
+async fn an_admin_joins_a_user_to_a_room_only_where_its_rules_or_the_admins_invite_allow() {
+    let world = World::new();
+    let (home, hub) = tokio::join!(world.wade(), world.wade());
+    let (ada, cy, eve, bob) =
+        tokio::join!(home.user("ada"), home.user("cy"), home.user("eve"), hub.user("bob"));
+    wade(&home, "users promote ada").await;
+    let force = async |room: &str, user: &User| {
+        ada.post(
+            &format!("/_synapse/admin/v1/join/{}", escape(room)),
+            json!({ "user_id": user.id }),
+        )
+        .await
+    };
+    let far = bob.create_room(json!({ "preset": "public_chat", "room_alias_name": "far" })).await;
+    let (hers, eves) = (
+        ada.create_room(json!({ "room_alias_name": "hers" })).await,
+        eve.create_room(json!({})).await,
+    );
+
+    assert_eq!(force(&format!("#far:{}", hub.name()), &cy).await.text("room_id"), far);
+    assert_eq!(force(&format!("#hers:{}", home.name()), &cy).await.text("room_id"), hers);
+    force(&eves, &cy).await.refused(403, "M_FORBIDDEN");
+    force(&hers, &bob).await.refused(404, "M_NOT_FOUND");
+
+    let joined = cy.get("/joined_rooms").await.ok();
+    let has = [&far, &hers, &eves].map(|room| joined["joined_rooms"].to_string().contains(room));
+    assert_eq!(has, [true, true, false]);
+}

@@ -3,8 +3,11 @@
 mod admins;
 mod certificates;
 mod doctor;
+mod house_rules;
 mod init;
 mod observing;
+mod peers;
+mod reloading;
 mod starting;
 mod status;
 mod typed_files;

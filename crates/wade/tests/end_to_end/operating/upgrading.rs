@@ -219,6 +219,7 @@ async fn a_database_with_a_record_in_an_earlier_layout_opens() {
     restore_database(&server, zstd::decode_all(&saved[..]).unwrap());
     server.set("server_name", "wade.away.test:29448").start().await;
     server.crash_and_restart().await;
+    assert_eq!(server.log().matches("converting the database").count(), 1);
 }
 
 /// Scripts were once changed in place. This is what a build from before `83b55de` left.

@@ -85,6 +85,37 @@ async fn notifications_are_listed_newest_first_in_pages() {
 }
 
 #[tokio::test]
+async fn a_list_of_notifications_follows_what_has_happened_since_the_last_one() {
+    let scene @ Scene { server, room, ada, bob } = &Scene::new().await;
+    let listed = async || {
+        let page = bob.get("/notifications?limit=2").await.ok();
+        let all = page["notifications"].as_array().unwrap().iter();
+        json!(Vec::from_iter(all.map(|it| json!([it["event"]["content"]["body"], it["read"]]))))
+    };
+    let first = ada.say(room, "One").await;
+    assert_eq!(listed().await, json!([["One", false]]));
+    bob.reads(room, "m.read", &first, json!({})).await.ok();
+    assert_eq!(listed().await, json!([["One", true]]));
+    let mention = scene.mention().await;
+    ada.say(room, "Two").await;
+    assert_eq!(listed().await, json!([["Two", false], ["Look", false]]));
+    ada.put(&format!("/rooms/{room}/redact/{}/1", escape(&mention)), json!({})).await.ok();
+    assert_eq!(listed().await, json!([["Two", false], ["One", true]]));
+
+    let ignored = format!("/user/{}/account_data/m.ignored_user_list", bob.id);
+    bob.put(&ignored, json!({ "ignored_users": { &ada.id: {} } })).await.ok();
+    assert_eq!(listed().await, json!([]));
+    bob.put(&ignored, json!({ "ignored_users": {} })).await.ok();
+    ada.say(room, "Three").await;
+    assert_eq!(listed().await[0], json!(["Three", false]));
+
+    bob.leave(room).await;
+    ada.say(room, "In his absence").await;
+    bob.join(room, server.name()).await;
+    assert_eq!(listed().await, json!([]));
+}
+
+#[tokio::test]
 async fn open_invites_are_among_the_notifications() {
     let world = World::new();
     let (home, away) = tokio::join!(world.wade(), world.wade());

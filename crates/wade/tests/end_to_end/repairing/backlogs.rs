@@ -260,6 +260,10 @@ async fn the_status_says_how_far_behind_a_room_is_only_while_it_has_a_backlog() 
     }
 
     assert!(backlog().await >= Some(3600));
+    let of_room = format!("wade_room_lag_seconds{{room=\"{}\"}}", scene.room);
+    for name in [&*of_room, "wade_worst_room_lag_seconds"] {
+        assert!(metric(&scene.metrics, name).await >= 3600.0, "{name}");
+    }
     let status = operator.get("/_wade/admin/v1/status").await.ok();
     assert_eq!(status["rooms"][0]["is_catching_up"], true);
 }

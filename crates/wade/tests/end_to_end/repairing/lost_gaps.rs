@@ -1,9 +1,10 @@
 //! A server joins again if the room builds on a gap that nobody serves, and only then (ruling 31).
 
+use ruma::api::federation::event::get_event;
 use serde_json::json;
 
 use crate::{
-    harness::{Gate, Puppet, Server, Speaks, User, World, escape, eventually},
+    harness::{Gate, Puppet, Server, Speaks, User, World, escape, eventually, texts},
     joining::{Pen, converge, pdu, public_room, push},
     push::unread,
     security::attacker::invented_id,
@@ -64,9 +65,9 @@ async fn we_join_again_once_the_witness_has_built_on_a_gap_that_nobody_serves() 
 
 /// One of the two joins again, and the other's member event stays as it was.
 #[tokio::test]
-async fn unread_messages_are_counted_from_our_new_join_for_a_user_who_stayed() {
+async fn what_was_unread_before_a_gap_stays_so_after_our_new_join_and_a_restart() {
     let world = World::new();
-    let ((hub, gate), newcomer, author) =
+    let ((hub, gate), mut newcomer, author) =
         tokio::join!(world.gated(Speaks::PlainMatrix), world.wade(), Puppet::new(&world));
     let ((ada, room), bob, cy) =
         tokio::join!(public_room(&hub), newcomer.user("bob"), newcomer.user("cy"));
@@ -78,21 +79,28 @@ async fn unread_messages_are_counted_from_our_new_join_for_a_user_who_stayed() {
         user.join(&room, hub.name()).await;
     }
     converge(&bob, &ada, &room).await;
-    let is_counted = async |text| {
-        let said = ada.say(&room, text).await;
+    let both_have = async |said: &str, counts| {
         for user in [&bob, &cy] {
-            user.sees(&room, &said).await;
-            assert_eq!(unread(user, &room).await, [1, 0]);
+            user.sees(&room, said).await;
+            assert_eq!(unread(user, &room).await, counts);
         }
-        said
     };
-    let last = is_counted("Hello").await;
+    let mention = json!({ "body": "Hello", "m.mentions": { "user_ids": [bob.id, cy.id] } });
+    let last = ada.send(&room, "m.room.message", mention).await;
+    both_have(&last, [1, 1]).await;
 
     lose_a_message(&author, &pen, &hub, &gate, &last).await;
     ada.set_topic(&room, "Lathes").await;
     converge(&bob, &ada, &room).await;
 
-    is_counted("Welcome back").await;
+    let said = ada.say(&room, "Welcome back").await;
+    both_have(&said, [2, 1]).await;
+    newcomer.crash_and_restart().await;
+    both_have(&said, [2, 1]).await;
+    let listed = cy.get("/notifications").await.ok();
+    assert_eq!(texts(&listed["notifications"], "/event/event_id"), [&*said, &*last]);
+    cy.reads(&room, "m.read", &last, json!({})).await.ok();
+    assert_eq!(unread(&cy, &room).await, [1, 0]);
 }
 
 /// The witness's head then has a way back to our graph.
@@ -121,6 +129,43 @@ async fn we_join_again_though_the_witness_has_merged_what_we_sent_on_our_old_sta
     gate.stop_holding("/make_join/");
 
     converge(&bob, &ada, &room).await;
+}
+
+/// The witness takes nothing until we have joined again.
+#[tokio::test]
+#[should_panic(expected = "known issue: a late hand-over leaves a user's messages unordered")]
+async fn a_message_after_our_new_join_follows_one_that_the_witness_was_slow_to_take() {
+    let world = World::new();
+    let ((mut hub, gate), author) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), Puppet::new(&world));
+    hub.set("federation.repair", false).crash_and_restart().await;
+    let mut newcomer = Server::new(&world);
+    newcomer.set("federation.rejoin_after_s", 4).start().await;
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let pen = Pen::of(&author, &hub, &ada, &room).await;
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    let last = ada.say(&room, "Hello").await;
+    bob.sees(&room, &last).await;
+    lose_a_message(&author, &pen, &hub, &gate, &last).await;
+    gate.invent("/v1/send/", json!({ "pdus": {} }));
+    let first = bob.say(&room, "Anybody there?").await;
+    ada.set_topic(&room, "Lathes").await;
+    converge(&bob, &ada, &room).await;
+
+    let mut unvisited = vec![bob.say(&room, "There you are").await];
+
+    let mut follows = false;
+    while let Some(id) = unvisited.pop() {
+        follows |= id == first;
+        let request = get_event::v1::Request::new(id.try_into().unwrap());
+        let answer = author.ask(newcomer.name(), request).await;
+        if answer.status == 200 {
+            let parents = answer.ok()["pdus"][0]["prev_events"].take();
+            unvisited.extend(serde_json::from_value::<Vec<String>>(parents).unwrap());
+        }
+    }
+    assert!(follows, "known issue: a late hand-over leaves a user's messages unordered");
 }
 
 /// The witness acknowledges transactions and drops them, as Synapse can after a purge, and never asks for anything.

@@ -11,6 +11,7 @@ mod holes;
 mod limits;
 mod lost_gaps;
 mod lost_targets;
+mod many_rooms;
 mod membership;
 mod outsiders;
 mod present;

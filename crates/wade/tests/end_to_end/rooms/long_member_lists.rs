@@ -1,8 +1,8 @@
 //! Who is refused a list of members that would freeze a browser (ruling 7).
 
-use serde_json::json;
+use serde_json::{Value, json};
 
-use crate::harness::{Client, Server, User, World, escape};
+use crate::harness::{Client, Server, User, World, escape, texts};
 
 /// Ada syncs lazily, in a public room of two members. A browser may list one.
 async fn a_room_over_the_bound(world: &World) -> (Server, User, String) {
@@ -57,4 +57,38 @@ async fn a_browser_is_given_a_long_member_list_in_an_encrypted_or_closed_room() 
 
         assert_eq!(count_members(&ada.in_a_browser(), &room, "").await, 2, "{kind}");
     }
+}
+
+#[tokio::test]
+async fn a_lazy_client_is_given_the_silent_moderators_of_a_crowd_and_of_no_smaller_room() {
+    let mut server = Server::new(&World::new());
+    server.set("rooms.max_members_for_browsers", 3).start().await;
+    let (ada, bob, cy, dee) =
+        tokio::join!(server.user("ada"), server.user("bob"), server.user("cy"), server.user("dee"));
+    let levels =
+        |users: &[&User]| json!({ "users": Value::from_iter(users.iter().map(|it| (&it.id, 50))) });
+    let options = json!({ "preset": "public_chat", "name": "Crowd", "power_level_content_override": levels(&[&bob]) });
+    let room = ada.create_room(options).await;
+    let filter =
+        json!({ "room": { "state": { "lazy_load_members": true }, "timeline": { "limit": 1 } } });
+    let sync = async |since: &str| {
+        let sync =
+            ada.get(&format!("/sync?filter={}{since}", escape(&filter.to_string()))).await.ok();
+        let members = texts(&sync["rooms"]["join"][&room]["state"]["events"], "/state_key");
+        let has = [&bob, &cy, &dee].map(|user| members.contains(&user.id));
+        (has, format!("&since={}", sync["next_batch"].as_str().unwrap()))
+    };
+    for user in [&bob, &cy] {
+        user.join(&room, server.name()).await;
+    }
+    ada.say(&room, "Three of us").await;
+    assert_eq!(sync("").await.0, [false; 3]);
+
+    dee.join(&room, server.name()).await;
+    ada.say(&room, "Four of us").await;
+    let (has, since) = sync("").await;
+    assert_eq!(has, [true, false, false]);
+
+    ada.set_state(&room, "m.room.power_levels", levels(&[&bob, &cy])).await;
+    assert_eq!(sync(&since).await.0, [false, true, false]);
 }

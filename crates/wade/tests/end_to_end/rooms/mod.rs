@@ -6,6 +6,7 @@ mod delayed;
 mod history;
 mod long_member_lists;
 mod membership;
+mod moving;
 mod order;
 mod races;
 mod sending;

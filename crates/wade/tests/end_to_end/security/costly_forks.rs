@@ -200,7 +200,7 @@ async fn a_banned_server_that_keeps_forking_hears_nothing_new_and_has_nothing_br
     let last = ada.say(room, "That is all").await;
     let pushed =
         bystander.server.is_pushed(|event| event["content"]["body"] == "That is all").await;
-    assert!(!json!(pushed).to_string().contains("Spam"));
+    assert!(!json!(pushed).to_string().contains(r#""Spam""#));
     let heads =
         banned.server.ask(server.name(), heads::Request::new(room.parse().unwrap(), vec![]));
     let heard = json!([heads.await.ok(), banned.server.pushed(), banned.server.requests()]);

@@ -13,6 +13,8 @@ use crate::harness::{Dialler, Puppet, Server, Wire, World, x_matrix};
 pub(super) const PUBLIC: &[&str] = &[
     "GET /.well-known/matrix/client",
     "GET /.well-known/matrix/server",
+    "GET /.well-known/matrix/support",
+    "GET /_matrix/federation/unstable/org.riverbendcommons.primer/{}",
     "GET /_matrix/federation/v1/version",
     "GET /_matrix/key/v2/server",
     "GET /_matrix/key/v2/query/{}",

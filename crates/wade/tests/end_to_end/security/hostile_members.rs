@@ -29,6 +29,11 @@ async fn a_gossip_stream_of_one_endless_line_is_cut_off() {
 }
 
 #[tokio::test]
+async fn a_gossip_stream_of_packings_that_are_none_is_cut_off() {
+    withstands_gossip(|_, _, _| "data: p \u{14}no such places\n\n".repeat(100_000)).await;
+}
+
+#[tokio::test]
 async fn a_gossip_stream_of_invented_heads_and_servers_costs_little() {
     withstands_gossip(|_, _, _| {
         let lines = (0..300).map(|line| {

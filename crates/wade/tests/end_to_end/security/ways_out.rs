@@ -36,6 +36,7 @@ const WITHOUT_EVENTS: &[&str] = &[
     "GET /v1/user/devices/{}",
     "GET /v1/version",
     "POST /unstable/org.riverbendcommons.carry/{}",
+    "POST /unstable/org.riverbendcommons.head_digests",
     "POST /v1/publicRooms",
     "POST /v1/user/keys/claim",
     "POST /v1/user/keys/query",
@@ -51,6 +52,8 @@ const TESTED_APART: &[&str] = &[
     "GET /unstable/org.riverbendcommons.relay/{}",
     "PUT /v1/send_join/{}/{}",
     "PUT /v2/send_join/{}/{}",
+    // In `joining::primers`.
+    "GET /unstable/org.riverbendcommons.primer/{}",
 ];
 
 const BEFORE_THE_LATECOMER: &str = "said before the latecomer came";

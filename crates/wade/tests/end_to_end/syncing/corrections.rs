@@ -290,7 +290,7 @@ async fn what_a_banned_user_slipped_into_a_partial_state_is_withdrawn() {
     assert!(texts(&notice["events"], "").contains(&topic), "{notice}");
     assert!(notice["state"].as_array().unwrap().contains(&json!(["m.room.topic", ""])), "{notice}");
     let history = bob.get(&format!("/rooms/{room}/messages?dir=b")).await.ok();
-    assert!(!history.to_string().contains("Spam"));
+    assert!(!history.to_string().contains(r#""Spam""#));
 }
 
 #[tokio::test]

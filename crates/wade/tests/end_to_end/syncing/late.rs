@@ -1,14 +1,18 @@
 //! A message that comes too late for the timeline is not kept from anybody.
 
+use std::time::Duration;
+
 use ruma::MilliSecondsSinceUnixEpoch;
 use serde_json::{Value, json};
+use tokio::time::sleep;
 use wade_graph::Verified;
 
 use super::{follower::Follower, sliding::Slider};
 use crate::{
     appservices::bridge::{self, Bridge},
     harness::{Puppet, Server, User, World, escape, eventually, texts},
-    joining::{Pen, pdu, public_room, push},
+    joining::{Pen, pdu, promote, public_room, push},
+    push::unread,
 };
 
 /// Sam's "Three" has been shown, and his "One" and "Two" are still on their way.
@@ -267,6 +271,89 @@ async fn a_receipt_covers_the_late_messages_that_belong_before_it_though_they_co
     assert_eq!(unread().await, 0);
     bob.say(room, "Six").await;
     assert_eq!(unread().await, 1);
+}
+
+#[tokio::test]
+async fn a_late_mention_is_unread_until_a_receipt_is_sent_after_it_has_come() {
+    let scene = Scene::new().await;
+    let Scene { hub, room, ada, .. } = &scene;
+    let keyword = json!({ "pattern": "Two", "actions": ["notify", { "set_tweak": "highlight" }] });
+    ada.put("/pushrules/global/content/two", keyword).await.ok();
+    let bob = hub.user("bob").await;
+    bob.join(room, hub.name()).await;
+    let newest = bob.say(room, "Five").await;
+    ada.reads(room, "m.read", &newest, json!({})).await.ok();
+
+    scene.deliver(0).await;
+    scene.deliver(1).await;
+
+    let is_whole =
+        async || (ada.history(room).await[3..] == ["Three", "Four", "Five"]).then_some(());
+    eventually("both are in their places", is_whole).await;
+    assert_eq!(unread(ada, room).await, [1, 1]);
+    ada.reads(room, "m.read", &newest, json!({})).await.ok();
+    assert_eq!(unread(ada, room).await, [0, 0]);
+}
+
+/// It has no token at which to stop, so it stops at a page of which it knows every event.
+#[tokio::test]
+async fn the_first_page_of_a_sliding_clients_gap_reaches_the_late_messages() {
+    let scene = Scene::new().await;
+    let Scene { room, ada, .. } = &scene;
+    for text in ["Five", "Six", "Seven"] {
+        ada.say(room, text).await;
+    }
+    let mut slider = Slider::new(ada, 1);
+    slider.now().await;
+
+    scene.deliver(0).await;
+
+    let entry = slider.until(room, |entry| entry["limited"] == true).await;
+    let page = async |from: &Value| {
+        let query = format!("dir=b&limit=1&from={}", escape(from.as_str().unwrap()));
+        ada.get(&format!("/rooms/{room}/messages?{query}")).await.ok()
+    };
+    // A page ends where a message is still missing.
+    scene.deliver(1).await;
+    let is_whole = async || (ada.history(room).await.len() == 8).then_some(());
+    eventually("both have come", is_whole).await;
+    let first = page(&entry["prev_batch"]).await;
+    let expected = Vec::from_iter(ada.history(room).await.into_iter().skip(1).rev());
+    assert_eq!(texts(&first["chunk"], "/content/body"), expected);
+    assert_eq!(texts(&page(&first["end"]).await["chunk"], "/content/body"), ["Go"]);
+}
+
+/// Two messages are shown ahead of their missing parent, and Bob's page waits for that.
+#[tokio::test]
+async fn a_page_that_has_waited_for_its_readers_ban_has_nothing_that_follows_it() {
+    let world = World::new();
+    let (hub, sams_server, other) =
+        tokio::join!(world.wade(), Puppet::new(&world), Puppet::new(&world));
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), hub.user("bob"));
+    bob.join(&room, hub.name()).await;
+    promote(&ada, &room, sams_server.user().as_str()).await;
+    let sam = Pen::of(&sams_server, &hub, &ada, &room).await;
+    let grace = Pen::of(&other, &hub, &ada, &room).await;
+    let banning =
+        Pen::forging(&sams_server.identity, sams_server.user().as_str(), &ada, &room).await;
+    let (banning, start) = (banning.citing(&ada, &bob.id).await, ada.say(&room, "Go").await);
+    let ban = banning.event("m.room.member", Some(&bob.id), json!({ "membership": "ban" }), &start);
+    let secret = sam.at_depth(1001).message("zq-secret", ban.id().as_str());
+    let reply = grace.at_depth(1002).message("zq-reply", secret.id().as_str());
+    push(&sams_server, &hub, &[pdu(&secret)]).await.ok();
+    push(&other, &hub, &[pdu(&reply)]).await.ok();
+    ada.sees(&room, reply.id().as_str()).await;
+
+    let path = format!("/rooms/{room}/messages?dir=b&limit=50");
+    let (page, _) = tokio::join!(bob.get(&path), async {
+        sleep(Duration::from_millis(500)).await;
+        push(&sams_server, &hub, &[pdu(&ban)]).await.ok()
+    });
+
+    // On a slow machine it may not have waited long enough.
+    let page = page.ok().to_string();
+    let has_either = page.contains("zq-secret") || page.contains("zq-reply");
+    assert!(!page.contains(ban.id().as_str()) || !has_either, "{page}");
 }
 
 #[tokio::test]

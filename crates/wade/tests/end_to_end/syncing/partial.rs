@@ -1,9 +1,12 @@
-use serde_json::json;
+use serde_json::{Value, json};
 
-use super::follower::{Follower, PARTIAL, assert_all_catch_up, sync_all};
+use super::{
+    follower::{Follower, PARTIAL, assert_all_catch_up, sync_all},
+    sliding::Slider,
+};
 use crate::{
     harness::{Gate, Puppet, Server, User, World, escape, eventually, texts},
-    joining::{Pen, has_membership, pdu, push},
+    joining::{Pen, converge, has_membership, pdu, promote, public_room, push},
 };
 
 const REFUSAL: &str = "ORG.RIVERBENDCOMMONS.PARTIAL_STATE";
@@ -59,6 +62,58 @@ async fn a_lazy_client_reads_at_once_and_is_told_when_the_state_is_whole() {
     follower.assert_agrees_with_server().await;
     bob.say(&room, "Once is enough").await;
     assert_eq!(follower.sync().await.get(PARTIAL), None);
+}
+
+#[tokio::test]
+async fn a_client_whose_user_was_out_when_the_state_became_whole_is_told_on_their_return() {
+    let Scene { hub, gate, newcomer, room, ada, bob, .. } = Scene::new(600).await;
+    let dan = newcomer.user("dan").await;
+    bob.join(&room, hub.name()).await;
+    dan.join(&room, hub.name()).await;
+    let (mut follower, mut slider) = (Follower::lazy(&bob, &room), Slider::new(&bob, 1));
+    assert_eq!(follower.sync().await[PARTIAL], true);
+    assert_eq!(slider.now().await["rooms"][&room][PARTIAL], true);
+    bob.leave(&room).await;
+    has_membership(&ada, &room, &bob, "leave").await;
+    gate.release();
+    dan.state(&room).await;
+    follower.sync().await;
+    slider.now().await;
+
+    bob.join(&room, hub.name()).await;
+
+    assert_eq!(follower.sync().await[PARTIAL], false);
+    assert_eq!(slider.now().await["rooms"][&room][PARTIAL], false);
+}
+
+#[tokio::test]
+async fn the_end_of_the_interim_flag_wakes_the_clients_that_were_shown_it() {
+    const INTERIM: &str = "org.riverbendcommons.interim_state";
+    let world = World::new();
+    let (hub, (witness, gate), mut home) =
+        tokio::join!(world.wade(), world.gated_wade(), world.wade());
+    let ((ada, room), cleo, bob) =
+        tokio::join!(public_room(&hub), witness.user("cleo"), home.user("bob"));
+    promote(&ada, &room, &cleo.id).await;
+    cleo.join(&room, hub.name()).await;
+    converge(&cleo, &ada, &room).await;
+    gate.hold("/state");
+    bob.join(&room, hub.name()).await;
+    bob.state(&room).await;
+    bob.history(&room).await;
+    let [mut follower, mut sleeper] = [(); 2].map(|()| Follower::lazy(&bob, &room));
+    let mut slider = Slider::new(&bob, 1);
+    assert_eq!(follower.sync().await[INTERIM], true);
+    assert_eq!(sleeper.sync().await[INTERIM], true);
+    assert_eq!(slider.now().await["rooms"][&room][INTERIM], true);
+
+    let is_final = |entry: &Value| entry.get(INTERIM).is_none();
+    tokio::join!(follower.until(is_final), slider.until(&room, is_final), async { gate.release() });
+
+    home.crash_and_restart().await;
+    sleeper.until(is_final).await;
+    let is_quiet = async || sleeper.sync().await.is_null().then_some(());
+    eventually("it is told no more", is_quiet).await;
 }
 
 #[tokio::test]

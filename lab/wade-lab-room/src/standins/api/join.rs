@@ -74,7 +74,7 @@ impl Api {
             }
         };
         self.intake.record_delivery(resident, &[id]);
-        let (event, mut audience) = self.replica.read().outgoing(index);
+        let (event, mut audience) = self.replica.read().outgoing(index, resident.rank);
         audience.retain(|destination| destination.name() != joiner);
         self.outbox.push(event, resident, audience);
 

@@ -71,7 +71,11 @@ fn is_disputed_for_good(world: &World, record: &Record, server: &Server) -> Resu
 }
 
 /// Whether a server that has used power is dead, and `server` never had its key from it (ruling 32).
-fn lacks_a_dead_servers_key(world: &World, record: &Record, server: &Server) -> Result<bool> {
+pub(super) fn lacks_a_dead_servers_key(
+    world: &World,
+    record: &Record,
+    server: &Server,
+) -> Result<bool> {
     for dead in world.servers.iter().filter(|it| it.is_destroyed()) {
         let mut its =
             record.entries().map(|it| &it.pdu).filter(|it| it.origin() == Some(dead.host));

@@ -230,17 +230,33 @@ pub(super) fn may_precede_entry(record: &Record, host: Host, message: &Pdu) -> R
     Ok(parents_of(known).any(|it| record.is_destroyed(it) && !earlier.contains(&it)))
 }
 
-/// Whether the sender of `message` was out by the events that a server `held` just before it came, though no exit of
-/// theirs is among those that the message does not follow. So their join had lost in resolution.
+/// Whether the sender of `message` was out by its ancestors and the events that a server `held` just before it came,
+/// though no exit of theirs is beside it. So their join had lost in resolution.
 pub(super) fn had_join_lost(record: &Record, held: &Events, message: &Pdu) -> Result<bool> {
-    let state = record.state_of_accepted(held.stored.iter().map(Pdu::id))?;
     let (sender, earlier) = (Audience::User(&message.sender), record.ancestry([message.id()]));
-    let is_news = |pdu: &&Pdu| !earlier.contains(&pdu.id());
+    // A gap is fetched backwards, so what follows the message may have come first, and what it follows last.
+    let is_later = |id| record.ancestry([id]).contains(&message.id());
+    let beside = held.stored.iter().filter(|it| !earlier.contains(&it.id()) && !is_later(it.id()));
+    let beside = Vec::from_iter(beside);
+    let known = Vec::from_iter(earlier.iter().map(|&id| &record[id].pdu).chain(beside.clone()));
+    let state = record.state_of_accepted(known.iter().map(|pdu| pdu.id()))?;
+    // A change of name can outlast the join that it cites. But if that leaves its server no member, what followed
+    // the join counts only once another server cites it (ruling 3).
+    let of_others = known.iter().filter(|pdu| pdu.origin() != message.origin());
+    let (cited, mut counted) = (record.ancestry(of_others.map(|pdu| pdu.id())), Vec::new());
+    for pdu in known {
+        let counts = pdu.sender != message.sender
+            || cited.contains(&pdu.id())
+            || pdu.is_join_of(&message.sender)
+                && !sender.is(&["join"], record, &record.state_before(pdu)?);
+        counted.extend(counts.then(|| pdu.id()));
+    }
+    let rest = record.state_of_accepted(counted.into_iter())?;
+    let is_server_out = message.origin().is_some_and(|it| !record.has_user(&rest, it, &["join"]));
     Ok(!held.is_partial
-        && held.stored.iter().any(|pdu| pdu.is_join_of(&message.sender))
-        && !sender.is(&["join"], record, &state)
+        && (is_server_out || !sender.is(&["join"], record, &state))
         && !held.in_state().any(|pdu| pdu.is_join_of(&message.sender))
-        && !held.stored.iter().filter(is_news).any(|pdu| sender.is_made(&["leave", "ban"], pdu)))
+        && !beside.iter().any(|pdu| sender.is_made(&["leave", "ban"], pdu)))
 }
 
 fn is_deceived(world: &World, server: &Server, by: Duration) -> bool {

@@ -40,7 +40,7 @@ pub(super) struct Room<'a> {
     pub locked_out: Vec<&'a Person>,
     pub first_given: FirstGiven,
     /// The events of dead servers whose key some member cannot get.
-    keyless: BTreeSet<Id>,
+    pub keyless: BTreeSet<Id>,
     /// The servers that [rightly flag](flags) a state which may be another.
     flagged: BTreeSet<Host>,
 }

@@ -24,7 +24,7 @@ use tokio::time::sleep;
 
 use self::{
     limits::Limit,
-    members::{Room, agree, state_for},
+    members::{Room, agree, state_for, with_keyless},
     record::Record,
     shown::{Reader, Timeline},
 };
@@ -163,6 +163,14 @@ async fn a_latecomer_joins(
 
     let (mut state, contents) = state_for(world, &zoe).await?;
     state.retain(|(kind, user), _| kind != MEMBER || !user.starts_with("@zoe:"));
+    // It can have no more than a resident that lacks a dead server's key, and must then say so (ruling 32).
+    let server = world.servers.get(host).unwrap_or(&world.latecomer);
+    if world.has(Twist::LostKeys)
+        && flags::lacks_a_dead_servers_key(world, record, server)?
+        && zoe.is_flagged(&world.path("state")).await?
+    {
+        state = with_keyless(record, &room.keyless, &room.state, host, &state);
+    }
     agree(record, &state, &room.state).context("converge: a latecomer and the oracle differ")?;
     room.first_given.check(world, record, &zoe.id, &contents)
 }

@@ -551,8 +551,27 @@ fn a_message_may_stay_hidden_if_its_senders_join_had_lost_and_not_if_they_had_le
         had_join_lost(&record, &held, &message).unwrap()
     };
 
-    assert!(had_lost(&[&join, &closing]));
+    assert!(had_lost(&[&join, &closing]) && had_lost(&[&leave, &closing]));
     assert!(!had_lost(&[&join]) && !had_lost(&[&join, &leave]));
+}
+
+#[test]
+fn a_change_of_name_keeps_a_lost_join_alive_only_once_another_server_cites_it() {
+    let (mut room, join) = Room::found();
+    let (before, rules) = (room.events[..3].to_vec(), room.events[2].clone());
+    let renamed = room.member(BOB, BOB, "join", &[&join], &[&join, &rules]);
+    let message = room.message(&renamed, &renamed);
+    let closing = room.join_rule("invite", &rules);
+    let citing = room.join_rule("invite", &renamed);
+    let record = room.record();
+    let had_lost = |more: &[&Pdu]| {
+        let mut held = holding(&before);
+        held.stored.extend(more.iter().copied().cloned());
+        had_join_lost(&record, &held, &message).unwrap()
+    };
+
+    assert!(had_lost(&[&join, &renamed, &closing]));
+    assert!(!had_lost(&[&join, &renamed]) && !had_lost(&[&join, &renamed, &closing, &citing]));
 }
 
 #[test]
