@@ -497,3 +497,51 @@ fn a_forgery_takes_no_true_event_with_it_that_a_ban_rests_on() {
 
     assert!(server.whole(&model, server.engine.status().state.known()) == model[&ban].after);
 }
+
+/// Eve's server lags, so her join is on its old heads and cites an invite that is deeper. Her change of name cites
+/// neither. By the depths alone, that invite was sent to a member. Gives her join and her message.
+fn a_join_that_cites_a_deeper_invite(model: &mut Model) -> [OwnedEventId; 2] {
+    let first = [model.add(member(FOUNDER, EVE, "invite"))];
+    chatter(model);
+    let second = [model.add(member(FOUNDER, EVE, "invite"))];
+    let join = [model.add_after(member(EVE, EVE, "join"), &first, &second)];
+    let said = [model.add_after(message(EVE, "Hello"), &join, &[])];
+    model.add_after(member(EVE, EVE, "join"), &said, &first);
+    chatter(model);
+    [join, said].map(|[id]| id)
+}
+
+#[test]
+fn a_join_that_cites_a_deeper_invite_is_shown_with_its_message_in_a_short_history() {
+    let mut model = small_room();
+    let eves = a_join_that_cites_a_deeper_invite(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+
+    assert!(super::latecomers::scroll_back(&mut server, &model).is_empty());
+
+    assert!(eves.iter().all(|id| server.shown(Display::Quiet).contains(id)));
+}
+
+/// The states follow from the room's creation, but the invite is in an earlier page than the join.
+#[test]
+fn a_join_that_cites_a_deeper_invite_is_shown_with_its_message_across_pages() {
+    let mut model = small_room();
+    let eves = a_join_that_cites_a_deeper_invite(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let last = model[&eves[1]].event.depth();
+    let (old, new) = model.order.iter().cloned().partition(|id| model[id].event.depth() <= last);
+
+    for events in [new, old] {
+        let history = History { events, ..History::default() };
+        server.store_outliers(&model, history.events.clone());
+        while let Some((id, _)) = server.engine.history().backfill(1, &history).unwrap().needs_state
+        {
+            server.supply_state(&model, &id);
+        }
+        server.run();
+    }
+
+    assert!(eves.iter().all(|id| server.shown(Display::Quiet).contains(id)));
+}

@@ -94,6 +94,32 @@ fn a_topics_redaction_that_crosses_its_senders_ban_has_one_outcome_in_either_ord
     assert_eq!(outcomes_for_a_topic(|_| member(FOUNDER, BOB, "ban")), [true; 2]);
 }
 
+/// Mallory's member event is a leave when the ban comes, or the ban comes in one turn with her return.
+#[test]
+fn a_topics_redaction_that_crosses_its_senders_ban_is_void_whatever_became_of_them_since() {
+    for (leaves, returns) in [(true, false), (false, true), (true, true)] {
+        let mut model = room();
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        let start = model.order.len();
+        let fork = [model.add(topic(FOUNDER, "Lathes"))];
+        redact(&mut model, MALLORY, &fork[0]);
+        leaves.then(|| model.add(member(MALLORY, MALLORY, "leave")));
+        follow(&mut server, &model, start);
+        assert!(is_redacted(&server, &fork[0]));
+        let mut branch = vec![model.add_after(member(FOUNDER, MALLORY, "ban"), &fork, &[])];
+        if returns {
+            for draft in [member(FOUNDER, MALLORY, "leave"), member(MALLORY, MALLORY, "join")] {
+                branch.push(model.add_after(draft, &branch[branch.len() - 1..], &[]));
+            }
+        }
+
+        branch.iter().rev().for_each(|id| server.push(&model, id));
+
+        assert!(!is_redacted(&server, &fork[0]), "she leaves: {leaves}, and returns: {returns}");
+    }
+}
+
 #[test]
 fn a_topics_redaction_is_void_however_long_the_branch_of_the_ban_that_it_crossed() {
     for length in [1000, 1100, 2500] {

@@ -119,9 +119,21 @@ impl Backfill<'_> {
         })
     }
 
-    /// Checks `event` and its auth chain, oldest first, so that a forged chain fails at its first
-    /// link.
+    /// [`Self::authorize_chain`], where an estimate will do against `event` itself.
     pub(super) fn authorize_backfilled(
+        &mut self,
+        auth: &mut BackfillAuth,
+        event: &Event,
+    ) -> Result<BackfillVerdict> {
+        Ok(match self.authorize_chain(auth, event)? {
+            BackfillVerdict::Unconfirmed(link) if link == event.index => BackfillVerdict::Bad,
+            verdict => verdict,
+        })
+    }
+
+    /// Checks `event` and its auth chain, oldest first, so that a forged chain fails at its first
+    /// link. No estimate makes it bad.
+    pub(super) fn authorize_chain(
         &mut self,
         backfill_auth: &mut BackfillAuth,
         event: &Event,
@@ -162,8 +174,7 @@ impl Backfill<'_> {
             if !is_allowed {
                 let is_doubted = before.is_none() && link.state_key().is_none();
                 backfill_auth.doubted.extend(is_doubted.then_some(index));
-                let is_final = before.is_some() || index == event.index;
-                return Ok(if is_final {
+                return Ok(if before.is_some() {
                     BackfillVerdict::Bad
                 } else {
                     BackfillVerdict::Unconfirmed(index)

@@ -161,7 +161,7 @@ impl Backfill<'_> {
             self.base.evidence.unproven.contains(event.index) && auth.is_disowned(event);
         let mut is_allowed = !is_disowned && self.passes_at(event, before)?;
         for &cited in &event.auth {
-            match self.authorize_backfilled(auth, &*self.base.buffer.event(cited)?)? {
+            match self.authorize_chain(auth, &*self.base.buffer.event(cited)?)? {
                 BackfillVerdict::Unconfirmed(link) if is_allowed => {
                     let link = self.base.buffer.event(link)?.id().to_owned();
                     return Ok(Err((link, Stop::UnconfirmedAuth)));
@@ -292,14 +292,15 @@ pub(super) fn next_to_ask(
     unknown.get(unknown.len() / 2).map(|&id| id.to_owned())
 }
 
-/// Keeps the order of `events`, except that each is preceded by its parents.
+/// Keeps the order of `events`, except that each is preceded by its parents and its auth events.
 fn parents_first(events: &[Arc<Event>]) -> Vec<Arc<Event>> {
     let mut unplaced = HashMap::<_, _>::from_iter(events.iter().map(|it| (it.id(), it)));
     let mut sorted = Vec::with_capacity(events.len());
     for event in events {
         let mut path = Vec::from_iter(unplaced.remove(event.id()));
         while let Some(&last) = path.last() {
-            match last.prev_events().iter().find_map(|id| unplaced.remove(&**id)) {
+            let mut cited = last.prev_events().iter().chain(last.auth_events());
+            match cited.find_map(|id| unplaced.remove(&**id)) {
                 Some(parent) => path.push(parent),
                 None => sorted.extend(path.pop().cloned()),
             }

@@ -30,12 +30,11 @@ pub(crate) struct StateRedactions {
 }
 
 impl Timeline<'_> {
-    /// The current state has had a `change`, which may put a user out.
+    /// The current state has had a `change`, which may put a user out, or may have passed over their removal.
     pub(crate) fn withdraw_redactions_crossed_by(&mut self, change: &Change) -> Result<()> {
-        let Some((join, exit)) = change.old.zip(change.new) else { return Ok(()) };
-        if join.membership != Some(Membership::Join)
-            || !is_removal(&*self.base.buffer.event(exit.event)?)
-        {
+        let Some((old, new)) = change.old.zip(change.new) else { return Ok(()) };
+        let new = self.base.buffer.event(new.event)?;
+        if !is_removal(&new) && new.auth.contains(&old.event) {
             return Ok(());
         }
         self.list_state_redactions()?;

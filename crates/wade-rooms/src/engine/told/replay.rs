@@ -117,14 +117,21 @@ impl Corrections<'_> {
                 }
                 continue;
             };
-            let Ok(after) = self.history().authorize_exactly(&mut auth, &event, before)? else {
-                // It cites an event that only an earlier state can confirm.
-                let earlier = replay.began_at.filter(|&depth| depth > 0).map(|depth| depth / 2);
-                return Ok(ReplayTurn::Over(
-                    earlier.map_or(Replayed::Undecided, Replayed::NeedsDepth),
-                ));
+            // It may cite an event that only an earlier state can confirm, or only that on another branch.
+            let cited = match self.history().authorize_exactly(&mut auth, &event, before)? {
+                Ok(after) => {
+                    replay.after.insert(index, after);
+                    continue;
+                }
+                Err((cited, _)) => self.base.buffer.find(&cited)?,
             };
-            replay.after.insert(index, after);
+            match (replay.began_at, cited.filter(|it| !replay.after.contains_key(it))) {
+                (Some(depth @ 1..), _) => {
+                    return Ok(ReplayTurn::Over(Replayed::NeedsDepth(depth / 2)));
+                }
+                (_, Some(cited)) => replay.unplayed.push(cited),
+                (_, None) => return Ok(ReplayTurn::Over(Replayed::Undecided)),
+            }
         }
         replay.is_allowed = auth.is_allowed;
         Ok(turn)

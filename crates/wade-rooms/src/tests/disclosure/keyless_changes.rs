@@ -9,7 +9,7 @@ use crate::{
     Credence, Interim, KeySearch,
     tests::{
         history_states::visibility,
-        latecomers::{ADA, MALLORY, ada_joins, room},
+        latecomers::{ADA, MALLORY, ada_joins, chatter, room},
         model::{FOUNDER, Model, draft, member, message, topic},
         server::{Server, Urgency},
         visibility::{DEE, may_read},
@@ -206,4 +206,33 @@ fn a_keyless_event_takes_power_to_flag_the_state_or_to_shut_another_out() {
     let [_, said] = pass(&mut model, &mut server, member(EVE, EVE, "leave"));
 
     assert!(!is_flagged(&server) && !server.serves("far", &said));
+}
+
+/// The kick is shallower and earlier than our join, as an ancestor would be.
+#[test]
+fn a_keyless_kick_from_beside_our_join_closes_what_follows_it() {
+    let mut model = room();
+    let fork = [model.add(member(EVE, EVE, "join"))];
+    let kick = model.sign_after(member(MALLORY, EVE, "leave"), &fork, &[]);
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+
+    assert!(server.view().needs_attesting(&kick).unwrap());
+
+    server.engine.told().attest_keyless(kick.clone().into_pdu(), kick.hash(), server_name!("hub"));
+    let own = server.send(&mut model, message(ADA, "Ours")).unwrap();
+    assert!(!server.serves("far", &own) && server.serves("hub", &own) && is_flagged(&server));
+}
+
+#[test]
+fn a_keyless_change_that_the_state_at_our_join_has_replaced_needs_no_witness() {
+    let mut model = room();
+    let old = model.sign_after(topic(MALLORY, "Lathes"), &model.heads(), &[]);
+    chatter(&mut model);
+    model.add(topic(FOUNDER, "Mills"));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+
+    assert!(!server.view().needs_attesting(&old).unwrap());
 }

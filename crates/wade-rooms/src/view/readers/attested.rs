@@ -5,14 +5,16 @@ use std::{cmp::Reverse, collections::HashSet, sync::Arc};
 use ruma::{EventId, ServerName, UserId, events::StateEventType};
 use serde::Deserialize;
 use wade_graph::{
-    AuthEvents, Entry, Event, Graph, HistoryVisibility, Membership, Pdu, Prefix, RoomState, Slot,
+    AuthEvents, Entry, Event, EventHash, Graph, HistoryVisibility, Membership, Pdu, Prefix,
+    RoomState, Slot,
 };
 use wade_store::rooms::LogIndex;
 
 use super::Basis;
 use crate::{
-    AttestedChange, Result, View,
+    AttestedChange, Descent, Result, View,
     more_readers::{Access, access},
+    our_join,
     restrictions::Restriction,
 };
 
@@ -25,9 +27,9 @@ impl View {
             return Ok(false);
         };
         if state.is_partial()
-            || self.status.join_boundary.is_after(event)
             || self.status.attested.contains(event)
             || self.has(event.hash())?
+            || self.is_settled_by_our_join(event)?
         {
             return Ok(false);
         }
@@ -48,19 +50,31 @@ impl View {
             || has_the_rank && state.known_membership(self, sender)? != Some(Membership::Ban))
     }
 
+    /// Whether the state at our join has taken `change` into account. To seem older than the join is not enough,
+    /// since the other side of a partition does so too.
+    fn is_settled_by_our_join(&self, change: &Pdu) -> Result<bool> {
+        let participation = self.status.log_end.participation();
+        let at_join = self.state_at_start_of(participation)?;
+        let Some(at_join) = at_join.filter(|_| self.status.join_boundary.is_after(change)) else {
+            return Ok(false);
+        };
+        Ok(self.has_gone_past(at_join, change)?
+            || our_join::join_descends_from(self, participation, change)? == Descent::Yes)
+    }
+
     /// Whether our present state has gone past `change`, so that it would be the same if that counted.
     pub fn has_replaced(&self, change: &AttestedChange) -> Result<bool> {
-        let state = self.status.state;
-        match change.event.slot().map(|slot| state.known().event(self, slot)).transpose()?.flatten()
-        {
-            Some(member)
-                if member.target().is_some() && Restriction::of(&change.event).is_some() =>
-            {
+        self.has_gone_past(self.status.state, &change.event)
+    }
+
+    fn has_gone_past(&self, state: RoomState, change: &Pdu) -> Result<bool> {
+        match change.slot().map(|slot| state.known().event(self, slot)).transpose()?.flatten() {
+            Some(member) if member.target().is_some() && Restriction::of(change).is_some() => {
                 let line = self.member_line(member, usize::MAX)?;
-                Ok(self
-                    .removals_after(&line)
-                    .iter()
-                    .all(|it| it.event.hash() != change.event.hash()))
+                let attested =
+                    change.slot().into_iter().flat_map(|it| self.status.attested.in_slot(it));
+                let removals = attested.map(|it| &it.event).chain([change]).collect();
+                Ok(!not_undone_by(&line, removals).contains(&change.hash()))
             }
             _ => self.is_replaced_in(state, change),
         }
@@ -178,29 +192,9 @@ impl View {
         let slot = line.first().and_then(|it| it.slot());
         let mut removals =
             Vec::from_iter(slot.iter().flat_map(|&it| self.status.attested.in_slot(it)));
-        removals.sort_by_key(|it| Reverse(it.event.depth()));
-        let is_anothers = |it: &Pdu| it.target() != Some(it.sender());
-        let moderated = line.iter().filter(|it| is_anothers(it) && Restriction::of(it).is_some());
-        let last_moderated = moderated.map(|it| it.depth()).max();
-        // Only another user can replace a ban. An unban may have no key either.
-        let mut cited: HashSet<(&EventId, bool)> = HashSet::new();
-        for member in line {
-            cited.extend(member.auth_events().iter().map(|id| (&**id, is_anothers(member))));
-        }
-        let mut standing = Vec::new();
-        for removal in removals {
-            let event = &removal.event;
-            if last_moderated > Some(event.depth())
-                || cited.contains(&(event.id(), true))
-                || cited.contains(&(event.id(), false)) && !is_ban(event)
-                || line.iter().any(|it| it.hash() == event.hash())
-            {
-                cited.extend(event.auth_events().iter().map(|id| (&**id, is_anothers(event))));
-            } else {
-                standing.push(removal);
-            }
-        }
-        standing
+        let standing = not_undone_by(line, removals.iter().map(|it| &it.event).collect());
+        removals.retain(|it| standing.contains(&it.event.hash()));
+        removals
     }
 
     fn is_denied_by_attested(&self, server: &ServerName) -> Result<bool> {
@@ -213,17 +207,43 @@ impl View {
         let (attested, mut standing) = (&self.status.attested, Vec::new());
         if attested.closes_anything() {
             for change in attested.in_slot(Slot::of(kind)) {
-                standing.extend((!self.is_replaced_in(state, change)?).then_some(change));
+                standing.extend((!self.is_replaced_in(state, &change.event)?).then_some(change));
             }
         }
         Ok(standing)
     }
 
     /// A setting does not cite the one that it replaces, so only the depths that moderators gave them can tell.
-    fn is_replaced_in(&self, state: RoomState, change: &AttestedChange) -> Result<bool> {
-        let entry = change.event.slot().map(|slot| state.known().event(self, slot)).transpose()?;
-        Ok(entry.flatten().is_some_and(|it| it.depth() > change.event.depth()))
+    fn is_replaced_in(&self, state: RoomState, change: &Pdu) -> Result<bool> {
+        let entry = change.slot().map(|slot| state.known().event(self, slot)).transpose()?;
+        Ok(entry.flatten().is_some_and(|it| it.depth() > change.depth()))
     }
+}
+
+/// Those of a user's leaves and bans that their `line` of member events has not undone.
+fn not_undone_by(line: &[Arc<Event>], mut removals: Vec<&Pdu>) -> HashSet<EventHash> {
+    removals.sort_by_key(|it| Reverse(it.depth()));
+    let is_anothers = |it: &Pdu| it.target() != Some(it.sender());
+    let moderated = line.iter().filter(|it| is_anothers(it) && Restriction::of(it).is_some());
+    let last_moderated = moderated.map(|it| it.depth()).max();
+    // Only another user can replace a ban. An unban may have no key either.
+    let mut cited: HashSet<(&EventId, bool)> = HashSet::new();
+    for member in line {
+        cited.extend(member.auth_events().iter().map(|id| (&**id, is_anothers(member))));
+    }
+    let mut standing = HashSet::new();
+    for event in removals {
+        if last_moderated > Some(event.depth())
+            || cited.contains(&(event.id(), true))
+            || cited.contains(&(event.id(), false)) && !is_ban(event)
+            || line.iter().any(|it| it.hash() == event.hash())
+        {
+            cited.extend(event.auth_events().iter().map(|id| (&**id, is_anothers(event))));
+        } else {
+            standing.insert(event.hash());
+        }
+    }
+    standing
 }
 
 fn is_ban(event: &Pdu) -> bool {
