@@ -34,7 +34,7 @@ Each of these is a pair of rooms that look the same to us, and in which the prom
 |---|---|---|---|
 | The missing ancestor is harmless, and lost. The message must spread. | It is a ban or a stricter setting, on a server that stays out of reach. | to give, after the wait | `a_message_behind_a_ban_that_we_lack_is_not_given_to_the_server_that_this_puts_out`, `a_message_behind_a_stricter_setting_that_we_lack_is_not_given_to_a_later_server` |
 | A message follows a server's join by way of a lost event, and its sender's clock is slow. | It was sent before that join, on another branch. | to withhold, unless history is shared | `if_nobody_can_tell_its_state_a_message_goes_to_the_servers_that_were_in_at_a_known_ancestor` |
-| The resident lists a member, which must hear our user at once. | It lists a server that has left. | to give | `a_server_whose_leave_the_resident_hid_is_given_our_own_users_messages_like_a_member` |
+| The resident lists a member, which must hear our user at once. | It lists a server that has left. | to give | `a_server_whose_leave_the_resident_lacks_is_not_given_our_users_messages` |
 | A witness is dead for good, and the room must open again. | It is slow, and knows of a ban that the resident hid. | to refuse joins for two minutes, and then to open | `a_dead_witness_does_not_keep_a_new_room_closed`, `a_user_whose_ban_the_resident_hid_is_let_in_if_nobody_else_answers` |
 
 Under partial state we could give a listed server our own users' events and nobody else's. But Synapse asks whoever pushes an event for its parents, once, and drops the event if they do not come. So our user would go unheard.

@@ -6,7 +6,7 @@ A model wrote these expected failures. Models had found the bugs, most of them w
 |---|---|
 | An invite cannot be delayed. | `a_delayed_invite_is_imported` |
 | An encrypted event that is not sticky passes for a message. | now a limit: `a_calls_encrypted_signalling_marks_the_room_as_read_as_a_message_does` |
-| At the greatest depth only a clock says what is older than our join. | now a limit: `a_postdated_ancestor_of_our_join_is_news_if_its_parent_never_comes` |
+| At the greatest depth only a clock says what is older than our join. | now a limit: `a_postdated_ancestor_of_our_join_is_no_news_though_its_parent_never_comes` |
 
 ## What did not reproduce
 

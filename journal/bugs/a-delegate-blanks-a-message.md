@@ -9,4 +9,4 @@
 **The fix.** None yet. A spot check dismisses such a delegate, but cannot replace the copy. Only pushing every message ourselves would end it, and delegates exist because a cold server cannot do that for a huge room within 3 s.
 To drop the [reserves](../the-storm.md#who-carries-the-overflow) would confine it to witnesses, and slow a storm. Neither was built.
 
-**The test.** `a_delegate_blanks_a_message_for_good` tests that limit (P10).
+**The test.** `a_delegate_blanks_a_message_for_good` is expected to fail.

@@ -26,7 +26,7 @@ and nothing else is shown without a state. Now they go into `/messages`, if the 
 **What is left.** A plain server never gets them. And among real servers of which only those two lived, the member took 13 minutes to give up on the state and show the message.
 
 **With Synapse.** A model played four variants. In each, what was said after the new join came within a second. The earlier message came in only one.
-Synapse asks us for the state before the join's parent, and we deny knowing it. Under partial state nobody knows it, which is limit 1 (`synapse_hears_a_new_join_but_no_message_under_a_lost_one`).
+Synapse asks us for the state before the join's parent, and we deny knowing it. Under partial state nobody knows it, which is limit 1 (`a_message_reaches_synapse_though_its_join_was_lost`).
 Under full state, the state before a sole parent that is a message is the one before our join, so we tell it (`the_state_before_a_joins_sole_parent_is_told_if_that_changes_no_state`). Synapse also needs the parent itself, so that helps only if we hold it.
 
 **Fewer joins are lost.** When the resident falls silent we push our join ourselves. Now the parents that the resident made go ahead of it, since it may have told nobody else (`a_join_whose_resident_is_silent_is_pushed_behind_its_parent`).

@@ -24,4 +24,4 @@ So the others are heard at once, and nothing is lost (`a_server_that_a_witness_d
 
 It does not cover a message that is sent before that list has come, a room without a Wade witness, or a join that loses afterwards. To ask again and again would cost each newcomer of a storm 53 kB for each witness and time.
 
-**The test.** `a_server_whose_leave_the_resident_hid_is_given_our_own_users_messages_like_a_member` shows that limit.
+**The test.** `a_server_whose_leave_the_resident_lacks_is_not_given_our_users_messages` is expected to fail.

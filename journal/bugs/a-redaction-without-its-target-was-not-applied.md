@@ -18,7 +18,7 @@ It fails only if the redaction gave a reason. So when our user redacts such a re
 **The cost.** Up to three hashes of each of the room's events for each such redaction. All these searches together take a fifth of a core at most.
 
 **What is left.** A redaction with a reason, if Synapse strips it for our absence, or if Synapse's user has redacted it. No search begins for one that an older build has given up.
-Synapse keeps `redacted_by` in a target's internal metadata, so its copy of the target does not tell either. That is limit P10, and `a_stripped_redaction_that_gave_a_reason_applies_to_nothing_and_holds_nothing_up` tests it.
+Synapse keeps `redacted_by` in a target's internal metadata, so its copy of the target does not tell either. That is limit P10, and `a_redaction_that_gave_a_reason_is_applied_though_it_comes_stripped` tests it.
 
 **The tests.** `a_redaction_that_comes_stripped_takes_its_own_target_and_no_other` and `a_peer_is_given_the_target_of_a_redacted_redaction_and_never_its_reason`.
 The stories `a-redaction-during-an-absence-is-applied-through-a-later-resident`, `a-redaction-during-an-absence-is-applied-through-synapse` and `a-redacted-redaction-is-applied-after-an-outage` hold.

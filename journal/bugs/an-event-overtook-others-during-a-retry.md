@@ -9,4 +9,4 @@
 **The fix.** Only [the first two](a-bad-item-holds-up-others-after-an-outage.md) are tried that often. The others are tried after a ping, or after a pause of a hundred times what that would take, or after an hour.
 A later event must be tried at some time, each new one when it comes, since until then an outage looks like a bad first event. A bridge that returns during that request still gets it first.
 
-**The test.** `an_outage_that_ends_during_a_retry_ends_in_order`. `an_outage_that_ends_just_as_a_later_event_is_tried_changes_the_order_and_loses_nothing` tests the limit that is left.
+**The test.** `an_outage_that_ends_during_a_retry_ends_in_order`. `an_outage_that_ends_just_as_a_later_event_is_tried_ends_in_order` tests the limit that is left.

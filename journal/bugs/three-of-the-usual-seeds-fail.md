@@ -14,4 +14,4 @@ Its user speaks at once, and the banned server is sent the message 30 s before a
 Seed 299 has none, though it passes on some builds. A newcomer's messages [do not wait for the witnesses](a-newcomers-messages-went-to-all-who-were-listed.md).
 
 **The test.** `no_seed_breaks_a_promise` demands each failure of this build in its exact words.
-The story of 299 is `a_server_whose_ban_the_resident_hid_is_sent_our_own_users_messages_in_an_open_room`, which shows that limit.
+The story of 299 is `a_server_whose_ban_the_resident_lacks_is_not_given_our_users_messages_in_an_open_room`, which is expected to fail.

@@ -90,9 +90,11 @@ fixed! { blank_copies:
     a_newcomers_first_message_reaches_a_synapse_that_missed_an_earlier_one,
 }
 
-fixed! { limits:
-    a_delegate_blanks_a_message_for_good,
-    synapse_hears_a_new_join_but_no_message_under_a_lost_one,
+known_issues! { plain_peers:
+    a_delegate_blanks_a_message_for_good
+        => "plain servers keep the message without its content",
+    a_message_reaches_synapse_though_its_join_was_lost
+        => "Sam lacks the message under the lost join",
 }
 
 fixed! { lost_targets:

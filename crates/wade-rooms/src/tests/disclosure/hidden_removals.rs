@@ -34,25 +34,6 @@ fn a_user_whose_ban_the_resident_hid_is_let_in_if_nobody_else_answers() {
     assert!(join.is_ok());
 }
 
-/// The room is not open, and the witnesses have yet to be heard. The liar gets the message too (P4).
-#[test]
-fn a_server_whose_leave_the_resident_hid_is_given_our_own_users_messages_like_a_member() {
-    let mut model = room();
-    model.add(visibility("joined"));
-    let stale = model.current();
-    model.add(member(MALLORY, MALLORY, "leave"));
-    let parent = model.add(message(FOUNDER, "She has gone"));
-    let mut server = ada_joins(&mut model);
-    server.fetch_all(&model);
-    server.supply_state_as(&model, &parent, &stale);
-    assert!(server.engine.status().awaits_witnesses);
-
-    let said = ada_says(&mut model, &mut server);
-
-    assert!(server.serves("hub", &said));
-    assert!(server.serves("rogue", &said));
-}
-
 #[test]
 fn a_server_whose_leave_the_resident_hid_is_given_no_other_servers_message_until_a_witness_is_heard()
  {
@@ -117,37 +98,6 @@ fn in_a_public_room_a_banned_users_join_counts_until_our_state_is_full() {
     assert!(
         !server.shown(Display::Quiet).contains(&again) && !server.view().is_open_to(far).unwrap()
     );
-}
-
-/// Partial state omits the leave, so the server looks like any other that is listed (P4).
-#[test]
-fn a_closed_rooms_new_topic_is_given_to_each_server_that_the_resident_lists_and_to_no_other() {
-    let mut model = room();
-    model.add(model.levels(FOUNDER, json!({ADA: 50})));
-    model.add(visibility("joined"));
-    model.add(member(MALLORY, MALLORY, "leave"));
-    let (mut model, mut server) = joined_partially(model);
-
-    let secret = server.send(&mut model, topic(ADA, "A secret")).unwrap();
-
-    assert!(server.serves("rogue", &secret) && !is_given(&server, "unlisted", &secret));
-}
-
-/// The liar is sent them too (P4).
-#[test]
-fn a_server_whose_ban_the_resident_hid_is_sent_our_own_users_messages_in_an_open_room() {
-    let mut model = room();
-    let stale = model.current();
-    model.add(member(FOUNDER, MALLORY, "ban"));
-    let parent = model.add(message(FOUNDER, "She is banned"));
-    let mut server = ada_joins(&mut model);
-    server.fetch_all(&model);
-    server.supply_state_as(&model, &parent, &stale);
-    assert!(server.engine.status().awaits_witnesses && server.view().is_open().unwrap());
-
-    let said = ada_says(&mut model, &mut server);
-
-    assert_eq!(is_sent(&server, "rogue", &said), [true; 2]);
 }
 
 /// The resident hides the join of Carol, a moderator. She then bans Bob, and `speaker` says something.

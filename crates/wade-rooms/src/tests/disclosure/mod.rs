@@ -9,6 +9,7 @@ mod keyless_changes;
 mod listed_servers;
 mod loopholes;
 mod seeming_out;
+mod stale_residents;
 mod without_a_state;
 
 use std::time::Duration;

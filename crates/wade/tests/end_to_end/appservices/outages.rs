@@ -157,7 +157,8 @@ async fn it_gets_a_blank_message_again_when_that_comes_whole() {
 
 /// Until it has taken the second, this bridge answers just as one that can never take the first.
 #[tokio::test]
-async fn an_outage_that_ends_just_as_a_later_event_is_tried_changes_the_order_and_loses_nothing() {
+#[should_panic(expected = "known issue: an event overtakes another at the end of an outage")]
+async fn an_outage_that_ends_just_as_a_later_event_is_tried_ends_in_order() {
     let scene = Scene::new("").await;
     let (room, _) = scene.bridged_room().await;
     scene.bridge.set_throwing(Some("m.room.message"));
@@ -168,7 +169,12 @@ async fn an_outage_that_ends_just_as_a_later_event_is_tried_changes_the_order_an
     scene.ada.say(&room, "Second").await;
 
     scene.bridge.receives_event(&first).await;
-    assert_eq!(scene.bridge.messages(), ["Second", "First"]);
+    let messages = scene.bridge.messages();
+    assert!(messages.len() == 2 && messages.contains(&"Second".to_owned()), "{messages:?}");
+    assert!(
+        messages == ["First", "Second"],
+        "known issue: an event overtakes another at the end of an outage"
+    );
 }
 
 #[tokio::test]

@@ -76,9 +76,10 @@ async fn a_peer_is_given_the_target_of_a_redacted_redaction_and_never_its_reason
     }
 }
 
-/// No route names its target, and no hash can prove one (P10).
+/// No route names its target, and no hash can prove one.
 #[tokio::test]
-async fn a_stripped_redaction_that_gave_a_reason_applies_to_nothing_and_holds_nothing_up() {
+#[should_panic(expected = "known issue: a stripped redaction that gave a reason is not applied")]
+async fn a_redaction_that_gave_a_reason_is_applied_though_it_comes_stripped() {
     let world = World::new();
     let ((hub, gate), away) =
         tokio::join!(world.gated(crate::harness::Speaks::PlainMatrix), world.wade());
@@ -108,6 +109,10 @@ async fn a_stripped_redaction_that_gave_a_reason_applies_to_nothing_and_holds_no
 
     converge(&bob, &ada, room).await;
     let history = crate::joining::scroll_back(&bob, room).await;
-    assert!(history.contains(&"Secret".to_owned()) && history.len() == 2, "{history:?}");
     bob.event(room, &escape(&after)).await.ok();
+    assert!(history.contains(&"Afterwards".to_owned()), "{history:?}");
+    assert!(
+        !history.contains(&"Secret".to_owned()),
+        "known issue: a stripped redaction that gave a reason is not applied"
+    );
 }

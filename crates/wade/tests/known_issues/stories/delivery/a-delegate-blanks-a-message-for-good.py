@@ -1,4 +1,4 @@
-"""A message reaches every server, but a hostile delegate can have plain ones keep it without its content (P10).
+"""A message reaches every server with its content (`saved`).
 
 Like Synapse, the plain servers keep the first copy that they are pushed. Alice's server has a witness push for it, and
 that witness takes the content out. The signature still holds.
@@ -40,12 +40,10 @@ async def story(world):
 
     for _ in range(30):
         said = await alice.say(room, "Hello")
-        expect(await until(lambda: all(said in peer.events for peer in crowd.values()), 40), "the message did not reach everybody")
-        if not all(peer.events[said]["content"] for peer in crowd.values()):
-            return expect(delegate.was_asked(".carry/"), "a copy is blank though the delegate was given no work")
+        need(await until(lambda: all(said in peer.events for peer in crowd.values()), 40), "the message did not reach everybody")
+        expect(all(peer.events[said]["content"] for peer in crowd.values()), "plain servers keep the message without its content")
         await asyncio.sleep(0.5)
     need(delegate.was_asked(".carry/"), "the delegate was given no work")
-    expect(False, "no copy is blank, so this is no limit")
 
 
 run(story, 110)

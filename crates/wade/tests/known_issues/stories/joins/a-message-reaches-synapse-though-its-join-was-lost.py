@@ -1,7 +1,7 @@
 """Bob joins through Alice's server on events that only it has, and speaks. It dies before it has told the state.
-He is put out, and joins again through Synapse. Sam must get what he says afterwards.
+He is put out, and joins again through Synapse. Sam must get both what he said before that and what he says afterwards.
 
-Synapse takes his earlier message only with the state before the lost join, which nobody knows (limit 1)."""
+Cause: Synapse takes the first message only with the state before the lost join, and nobody knows that."""
 
 import asyncio
 
@@ -40,7 +40,7 @@ async def story(world):
     await join(bob, room, synapse)
     after = await bob.say(room, "Here I am")
     expect(await until(lambda: sam.sees(room, after), 60), "the new join is unheard")
-    expect(not await until(lambda: sam.sees(room, before), 5), "Sam has the message under the lost join, so this is no limit")
+    expect(await until(lambda: sam.sees(room, before), 5), "Sam lacks the message under the lost join")
 
 
 run(story)
