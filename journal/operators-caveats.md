@@ -24,7 +24,7 @@ A model reread each caveat in the pages on disks, operating, retention, PostgreS
 | An import leaves out rooms of versions 1 to 5, guests, expiry of accounts and of refresh tokens, phone numbers, SAML, CAS, dehydrated devices and the sessions of MAS | open | Wade lacks those features. Synapse's database keeps the data. |
 | An import by `5cb5c065` left holes | open | [An attempt failed](bugs/an-import-kept-a-hole-in-a-side-branch.md). |
 | An import keeps only each device's newest refresh token, and no user's own rate or delayed membership | open | Wade has one refresh token for a device, and lacks the other two. The report names each. |
-| An import erases what a ban or an expiry date hid, and hides nothing that is due later | open | Wade lacks MSC2228, and had no MSC4293 [then](stopping-a-raid.md). Both are off by default in Synapse. |
+| An import erases what a ban or an expiry date hid, and hides nothing that is due later | open | Wade lacks MSC2228 and [MSC4293](stopping-a-raid.md). Both are off by default in Synapse. |
 | Imported history counts as received on the day of the move | open | It only expires late, and retention is off by default. Synapse's times of receipt could be copied. |
 | An import leaves out files that are not on the disk, and passwords that Synapse did not take | unavoidable | The first are not there to copy, and the second would open accounts that were shut. |
 | `wade migrate` fails on rows whose keys are kilobytes long | unavoidable | PostgreSQL cannot index them. The operator may give them up. |

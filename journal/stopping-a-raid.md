@@ -26,6 +26,8 @@ Names and `*.domain` are looked up in sets. Other globs are tried in turn, for e
 
 ## A ban that redacts (MSC4293)
 
+**This was [taken out](bugs/a-redacting-ban-that-lost-blanked-its-target.md) before any release had it.** Its code is in `e546351d`.
+
 | option | |
 |---|---|
 | Write a redaction's row for each of the user's messages | No index has senders, so each ban reads the log back to the join. It misses what is backfilled later. |

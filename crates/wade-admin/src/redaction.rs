@@ -312,8 +312,7 @@ impl Job {
                 && !(event.origin_server_ts() > job.time && job.came_meanwhile(view, event.index)?)
                 && !found.all.contains(&event.index)
             {
-                // Not every server and client follows a ban that redacts.
-                match view.shown(event.clone())?.redacted_because.filter(|it| it.is_redaction()) {
+                match view.shown(event.clone())?.redacted_because {
                     None => found.new.push(event.id().to_owned()),
                     Some(redaction)
                         if redaction.sender().server_name() == view.status().us

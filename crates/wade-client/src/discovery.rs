@@ -47,8 +47,6 @@ const FEATURES: &[&str] = &[
     "org.matrix.msc4140",
     // `state_after` in a sync.
     "org.matrix.msc4222",
-    // A kick or a ban that redacts.
-    "org.matrix.msc4293",
     // Sticky events.
     "org.matrix.msc4354",
     // Simplified sliding sync (MSC4186).

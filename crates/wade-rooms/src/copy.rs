@@ -147,14 +147,6 @@ impl RoomCopy {
         Ok(differences.into_iter().chain(listed.into_iter().map(only_listed)).collect())
     }
 
-    /// For a kick or a ban whose flag may have been redacted away.
-    pub(crate) fn keep_as_redacting_ban(&mut self, ban: &Event) {
-        let room = self.copier.engine().base.cache().number;
-        if let Some(user) = ban.target() {
-            self.batch().add_redacting_ban(room, user, ban.index);
-        }
-    }
-
     pub(crate) fn has_place(&mut self, id: &EventId) -> Result<bool> {
         Ok(self.find(id)?.is_some_and(|event| self.appended.contains(event.index.0)))
     }

@@ -38,9 +38,6 @@ struct Note {
     /// It is a redaction that has been applied.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     in_force: bool,
-    /// It is a kick or a ban that asked for its user's messages, though it may have been redacted since.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    redacts_messages: bool,
     /// On the last line.
     #[serde(skip_serializing_if = "Option::is_none")]
     end: Option<End>,

@@ -17,7 +17,7 @@ use ruma::{
         },
     },
 };
-use serde_json::{Value, value::RawValue};
+use serde_json::value::RawValue;
 use wade_graph::{Draft, Membership};
 use wade_http::{Incoming, MatrixError, Result};
 use wade_rooms::Rooms;
@@ -122,12 +122,9 @@ pub(crate) async fn kick(
     memberships: Memberships,
     session: Session,
     kick::Request { room_id, user_id, reason, .. }: kick::Request,
-    incoming: Incoming,
 ) -> Result<kick::Response> {
     let from = &[Membership::Join, Membership::Invite, Membership::Knock];
-    memberships
-        .remove(&room_id, &session.user_id, &user_id, from, removal(reason, &incoming)?)
-        .await?;
+    memberships.remove(&room_id, &session.user_id, &user_id, from, reason).await?;
     Ok(kick::Response::new())
 }
 
@@ -135,24 +132,11 @@ pub(crate) async fn ban(
     (memberships, rooms): (Memberships, Rooms),
     session: Session,
     ban::Request { room_id, user_id, reason, .. }: ban::Request,
-    incoming: Incoming,
 ) -> Result<ban::Response> {
-    let content = removal(reason, &incoming)?;
+    let content = texts([("reason", reason)]);
     let draft = Draft::membership(&session.user_id, &user_id, Membership::Ban, content);
     memberships.set(&find(&rooms, &room_id).await?, draft).await?;
     Ok(ban::Response::new())
-}
-
-/// The content of a kick or a ban, which may take the user's messages with it (MSC4293).
-fn removal(reason: Option<String>, incoming: &Incoming) -> Result<CanonicalJsonObject> {
-    const FLAG: &str = "org.matrix.msc4293.redact_events";
-    let mut content = texts([("reason", reason)]);
-    match incoming.json::<Value>()?[FLAG] {
-        Value::Bool(true) => content.extend([(FLAG.to_owned(), true.into())]),
-        Value::Bool(false) | Value::Null => {}
-        _ => return Err(MatrixError::bad_json(format!("`{FLAG}` must be true or false"))),
-    }
-    Ok(content)
 }
 
 pub(crate) async fn unban(
@@ -160,14 +144,6 @@ pub(crate) async fn unban(
     session: Session,
     unban::Request { room_id, user_id, reason, .. }: unban::Request,
 ) -> Result<unban::Response> {
-    memberships
-        .remove(
-            &room_id,
-            &session.user_id,
-            &user_id,
-            &[Membership::Ban],
-            texts([("reason", reason)]),
-        )
-        .await?;
+    memberships.remove(&room_id, &session.user_id, &user_id, &[Membership::Ban], reason).await?;
     Ok(unban::Response::new())
 }

@@ -309,11 +309,12 @@ impl Memberships {
         sender: &UserId,
         target: &UserId,
         from: &'static [Membership],
-        content: CanonicalJsonObject,
+        reason: Option<String>,
     ) -> Result<()> {
         let room = self.state_wait.find_joined(&self.rooms, id, sender).await?;
         self.state_wait.member(&room, &self.remote, target).await?;
         let room = room.provided(SendCondition::TargetIs(from));
+        let content = texts([("reason", reason)]);
         let removal = Draft::membership(sender, target, Membership::Leave, content);
         self.state_wait.send(&room, removal, None).await.map(drop)
     }

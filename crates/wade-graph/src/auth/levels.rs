@@ -59,7 +59,7 @@ impl AuthEvents {
     }
 
     /// That is all it takes to redact one's own events.
-    pub fn may_send_redactions(&self, version: RoomVersion, user: &UserId) -> bool {
+    pub(super) fn may_send_redactions(&self, version: RoomVersion, user: &UserId) -> bool {
         self.may_send(version, user, &TimelineEventType::RoomRedaction, None)
     }
 

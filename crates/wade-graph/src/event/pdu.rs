@@ -243,19 +243,6 @@ impl Pdu {
         self.state_key().filter(|_| *self.kind() == TimelineEventType::RoomMember)?.try_into().ok()
     }
 
-    /// The user whose messages a kick or a ban asks to redact (MSC4293).
-    pub fn redacts_messages_of(&self) -> Option<&UserId> {
-        #[derive(Deserialize)]
-        struct Flag {
-            #[serde(rename = "org.matrix.msc4293.redact_events")]
-            is_set: bool,
-        }
-        let is_removal = matches!(self.membership(), Some(Membership::Ban | Membership::Leave));
-        let target =
-            is_removal.then(|| self.target()).flatten().filter(|&it| it != self.sender())?;
-        self.content_as().is_some_and(|Flag { is_set }| is_set).then_some(target)
-    }
-
     /// The event that this one asks to redact.
     pub fn redacts(&self, version: RoomVersion) -> Option<OwnedEventId> {
         #[derive(Deserialize)]

@@ -157,12 +157,10 @@ impl<R: Reader> Tally<'_, R> {
         let since_our_join = LogIndex::start_of(status.log_end.participation());
         let open =
             self.open_from.max(since_our_join).max(status.horizon.shown_from)..status.log_end;
-        let is_untouched =
-            |sender| !store.may_have_redacting_bans(sender) && !view.is_erased_user(sender);
         let untouched = replies.iter().filter(|reply| {
             open.contains(&reply.log_index)
                 && !store.may_be_targeted(reply.child)
-                && <&UserId>::try_from(&*reply.sender).is_ok_and(is_untouched)
+                && <&UserId>::try_from(&*reply.sender).is_ok_and(|it| !view.is_erased_user(it))
         });
         let rows = store.log_rows(view.number(), untouched.map(|reply| reply.log_index))?;
         Ok(rows

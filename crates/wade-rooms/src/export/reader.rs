@@ -112,9 +112,6 @@ impl Reader {
         if note.in_force {
             self.copy.enforce_redaction(&event)?;
         }
-        if note.redacts_messages {
-            self.copy.keep_as_redacting_ban(&event);
-        }
         self.imported.history.extend(note.fetched.then(|| event.id().to_owned()));
         self.end = note.end.take();
         note.place.map_or(Ok(()), |place| self.place(&event, place, note))

@@ -190,13 +190,7 @@ impl Writer<'_> {
     fn write(&mut self, event: &Arc<Event>, note: Note) -> Result<()> {
         let shown = self.view.shown(event.clone())?;
         let is_new = self.written.insert(event.index.0);
-        self.in_force.extend(
-            shown
-                .redacted_because
-                .iter()
-                .filter(|it| is_new && it.is_redaction())
-                .map(|it| it.index.0),
-        );
+        self.in_force.extend(shown.redacted_because.iter().filter(|_| is_new).map(|it| it.index.0));
         let (rejected, in_force) =
             (self.view.meta(event.index)?.is_rejected(), self.in_force.remove(event.index.0));
         // Authorization goes by what a redaction would take from these.
@@ -205,12 +199,8 @@ impl Writer<'_> {
         } else {
             self.view.for_servers(shown)?
         };
-        let bans =
-            event.target().map(|user| self.view.store().redacting_bans(self.view.number(), user));
-        let redacts_messages = bans.transpose()?.is_some_and(|bans| bans.contains(&event.index));
         self.lines += 1;
-        let unsigned =
-            Unsigned { note: Some(Note { rejected, in_force, redacts_messages, ..note }) };
+        let unsigned = Unsigned { note: Some(Note { rejected, in_force, ..note }) };
         let unsigned = serde_json::to_string(&unsigned).map_err(Error::invalid)?;
         let signed = unescape(copy.json().get());
         let fields =

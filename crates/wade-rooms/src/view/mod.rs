@@ -18,7 +18,6 @@ mod policy;
 pub(crate) mod precheck;
 mod present;
 mod readers;
-mod redacting_bans;
 mod redaction;
 mod removal;
 mod signers;

@@ -73,8 +73,6 @@ impl<'a> Precheck<'a> {
     pub fn of(&mut self, event: Verified, packed: Option<PackedPdu>) -> Result<Prechecked> {
         // An invite's verdict can change before the writer's turn, if redacted levels get their content back.
         let membership = event.membership().filter(|&it| it != Membership::Invite);
-        // The store must read a ban that redacts, and so cannot take it packed.
-        let membership = membership.filter(|_| event.redacts_messages_of().is_none());
         let is_whole = event.is_proven() && event.body() == Body::Intact;
         let packed = packed.filter(|it| is_whole && it.has_the_names_of(&event));
         let mut allowed = None;

@@ -31,10 +31,7 @@ impl View {
     }
 
     pub fn shown(&self, event: Arc<Event>) -> Result<Shown> {
-        let redaction = self.cache.redaction_of(&event).transpose();
-        let Some(redaction) =
-            redaction.or_else(|| self.ban_that_redacts(&event).transpose()).transpose()?
-        else {
+        let Some(redaction) = self.cache.redaction_of(&event)? else {
             let sticky_until_ms = self.sticky_until_ms(&event)?;
             let event =
                 if self.withholds(event.index) { self.cache.redacted_copy(&event) } else { event };
@@ -57,15 +54,12 @@ impl View {
 
     /// The form in which another server gets an event. An ACL stays in force though it is redacted, since
     /// what is left of it denies everybody. So a server that comes later needs all of it. A redaction without a reason
-    /// would lose only its target, which a server that has missed it needs. What a ban has taken is given
-    /// whole, since a server that does not follow MSC4293 would go on seeking the content.
+    /// would lose only its target, which a server that has missed it needs.
     pub(crate) fn for_servers(
         &self,
         Shown { event, redacted_because, .. }: Shown,
     ) -> Result<Arc<Event>> {
-        if redacted_because.as_ref().is_some_and(|it| !it.is_redaction()) {
-            return self.event(event.index);
-        } else if redacted_because.is_none() || !event.is_server_acl() && !event.is_redaction() {
+        if redacted_because.is_none() || !event.is_server_acl() && !event.is_redaction() {
             return Ok(event);
         }
         let whole = self.event(event.index)?;
@@ -97,15 +91,10 @@ impl View {
             let records = self.cache.store.event_records(self.cache.number, &self.cache.id, &some);
             for record in records.map_err(crate::Error::from)? {
                 let event = Arc::new(record.event);
-                visit(
-                    match record.is_targeted
-                        || self.withholds(event.index)
-                        || self.may_go_with_a_ban(&event)
-                    {
-                        true => self.shown(event)?,
-                        false => Shown { event, redacted_because: None, sticky_until_ms: None },
-                    },
-                )?;
+                visit(match record.is_targeted || self.withholds(event.index) {
+                    true => self.shown(event)?,
+                    false => Shown { event, redacted_because: None, sticky_until_ms: None },
+                })?;
             }
         }
         Ok(())

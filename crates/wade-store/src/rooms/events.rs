@@ -305,7 +305,6 @@ impl Batch {
         numbers: AuthNumbers,
         parents: &[Option<EventIndex>],
     ) {
-        self.index_if_redacting_ban(room, event);
         self.changes.put(Table::Hashes, room, event.index.0.into(), event.hash().0.to_vec());
         self.changes.put(
             Table::Events,
@@ -331,7 +330,6 @@ impl Batch {
     /// Swaps a redacted copy of an event for the intact one.
     pub fn restore_event(&mut self, room: RoomNumber, event: &Event, numbers: AuthNumbers) {
         self.note_changed_event(room, event.hash());
-        self.index_if_redacting_ban(room, event);
         self.changes.put(
             Table::Events,
             room,

@@ -15,7 +15,6 @@ mod outbox;
 mod pending;
 mod purge;
 mod record;
-mod redacting_bans;
 mod roots;
 mod sender_order;
 mod size;

@@ -291,25 +291,3 @@ async fn a_user_is_given_what_is_theirs_and_nothing_of_others() {
         assert!(!all.contains(not_hers), "{not_hers} is in {all}");
     }
 }
-
-#[tokio::test]
-async fn what_a_ban_has_taken_stays_hidden_after_an_import_though_the_ban_was_redacted() {
-    let world = World::new();
-    let mut home = world.wade().await;
-    let (ada, eve) = tokio::join!(home.user("ada"), home.user("eve"));
-    let room = ada.create_public_room().await;
-    eve.join(&room, home.name()).await;
-    eve.say(&room, "Spam").await;
-    let ban = json!({ "membership": "ban", "org.matrix.msc4293.redact_events": true });
-    let ban = ada
-        .put(&format!("/rooms/{room}/state/m.room.member/{}", eve.id), ban)
-        .await
-        .text("event_id");
-    ada.put(&format!("/rooms/{room}/redact/{ban}/1"), json!({})).await.ok();
-
-    let folder = export_and_wipe(&world, &mut home).await;
-    succeeds(&home, "import", &[], &folder);
-
-    home.start().await;
-    assert_eq!(User::log_in(&home.client(), "ada").await.history(&room).await, [""; 0]);
-}

@@ -310,18 +310,18 @@ async fn replies_are_found_though_their_root_is_an_ignored_or_erased_users() {
 }
 
 #[tokio::test]
-async fn a_thread_does_not_count_the_replies_that_a_ban_or_an_erasure_has_taken() {
+async fn a_thread_does_not_count_the_replies_that_a_redaction_or_an_erasure_has_taken() {
     let server = World::new().wade().await;
     let (ada, room) = &public_room(&server).await;
     let (eve, gil) = (server.user("eve").await, server.user("gil").await);
     let root = ada.say(room, "Root").await;
+    let mut replies = Vec::new();
     for user in [&eve, &gil] {
         user.join(room, server.name()).await;
-        reply(user, room, &root, "Gone soon").await;
+        replies.push(reply(user, room, &root, "Gone soon").await);
     }
     reply(ada, room, &root, "Last").await;
-    let ban = json!({ "user_id": eve.id, "org.matrix.msc4293.redact_events": true });
-    ada.post(&format!("/rooms/{room}/ban"), ban).await.ok();
+    redact(ada, room, &replies[0]).await;
     let erase = format!("/_synapse/admin/v1/deactivate/{}", gil.id);
     server
         .client()

@@ -7,7 +7,6 @@ mod keys;
 mod media;
 mod notices;
 mod policy_servers;
-mod redacting_bans;
 mod reports;
 mod rooms;
 mod servers;
