@@ -32,8 +32,9 @@ pub(crate) async fn get(
     get::Request { user_id, .. }: get::Request,
 ) -> Result<get::Response> {
     if user_id != session.user_id {
-        let (poll, other) = (poller.poll(&session.user_id, None, Duration::ZERO), user_id.clone());
-        let rooms = poll.now(None, move |_, snapshot| perhaps_shared(snapshot, &other)).await?;
+        let mut poll = poller.poll(&session.user_id, None, None, Duration::ZERO);
+        let other = user_id.clone();
+        let rooms = poll.now(move |_, snapshot| perhaps_shared(snapshot, &other)).await?;
         require_shared_room(state_wait, &rooms, &user_id).await?;
     }
     let Some(known) = presence.look_up(&user_id).await? else {

@@ -63,6 +63,11 @@ pub struct Poll<'p> {
     user: &'p UserId,
     /// Follows the device, if there is one.
     device: Subscription,
+    /// The request's token. Every snapshot has what changed since then, so a look whose answer is
+    /// thrown away hides nothing from the next.
+    since: Option<Cursor>,
+    /// Only what follows the last look is worth another.
+    seen: Option<Cursor>,
     deadline: Instant,
 }
 
@@ -99,11 +104,12 @@ impl Poller {
         &'p self,
         user: &'p UserId,
         device: Option<&DeviceId>,
+        since: Option<Cursor>,
         timeout: Duration,
     ) -> Poll<'p> {
         let device = device.map(|device| Subject::from((user, device)));
         let device = self.subscriptions.subscribe(device.into_iter().collect());
-        Poll { poller: self, user, device, deadline: Instant::now() + timeout }
+        Poll { poller: self, user, device, since, seen: since, deadline: Instant::now() + timeout }
     }
 
     /// For a first sync only. Just after a start, a room may still be asking its peers whether our
@@ -162,26 +168,24 @@ impl Poll<'_> {
         Instant::now() >= self.deadline
     }
 
-    /// Waits until something may have changed after `since`, or the time is up, and then runs
-    /// `read` on a thread that may block. Without `since` it does not wait.
+    /// Waits until something may have changed after the token or the last look, or the time is up,
+    /// and then runs `read` on a thread that may block. With neither it does not wait.
     pub async fn next<T: Send + 'static>(
-        &self,
-        since: Option<Cursor>,
+        &mut self,
         read: impl FnOnce(&Store, &Snapshot) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        self.next_or(since, |_| future::pending(), read).await
+        self.next_or(|_| future::pending(), read).await
     }
 
     /// Like [`Self::next`], but it also ends its wait for what `other_news` awaits in the user's rooms.
     pub async fn next_or<T: Send + 'static, F: Future<Output = ()>>(
-        &self,
-        since: Option<Cursor>,
+        &mut self,
         other_news: impl FnOnce(&UserRooms) -> F,
         read: impl FnOnce(&Store, &Snapshot) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         // A position that we have not reached is refused at once.
         let position = self.poller.store.position();
-        if let Some(start) = since.filter(|it| it.position <= position && !self.has_expired()) {
+        if let Some(start) = self.seen.filter(|it| it.position <= position && !self.has_expired()) {
             let (known, _) = self.poller.rooms_of(self.user).await?;
             let subscriptions = [&known.subscription, &self.device];
             let news = self.poller.subscriptions.turn(&subscriptions, start);
@@ -191,34 +195,34 @@ impl Poll<'_> {
                 () = other_news(&known) => None,
             };
             if let Some(turn) = turn {
-                return Box::pin(self.read(turn, since, read)).await;
+                return Box::pin(self.read(turn, read)).await;
             }
         }
-        self.now(since, read).await
+        self.now(read).await
     }
 
     /// Like [`Self::next`], without waiting for a change.
     pub async fn now<T: Send + 'static>(
-        &self,
-        since: Option<Cursor>,
+        &mut self,
         read: impl FnOnce(&Store, &Snapshot) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        if since.is_some_and(|since| since.position > self.poller.store.position()) {
+        if self.since.is_some_and(|since| since.position > self.poller.store.position()) {
             return Err(MatrixError::invalid_param("That token is not from this server"));
         }
         let _subscribed = self.poller.rooms_of(self.user).await?;
         let turn = self.poller.subscriptions.turn_of(self.user).await;
-        Box::pin(self.read(turn, since, read)).await
+        Box::pin(self.read(turn, read)).await
     }
 
     async fn read<T: Send + 'static>(
-        &self,
+        &mut self,
         turn: OwnedSemaphorePermit,
-        since: Option<Cursor>,
         read: impl FnOnce(&Store, &Snapshot) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (store, (rooms, cursor)) = (&self.poller.store, self.poller.rooms_of(self.user).await?);
-        let changed = since.map_or_else(|| Changed::all(&rooms), |at| self.changed(&rooms, at));
+        self.seen = Some(cursor);
+        let changed =
+            self.since.map_or_else(|| Changed::all(&rooms), |at| self.changed(&rooms, at));
         let with_events = changed.rooms.iter().filter(|(_, kinds)| kinds.has(Kind::Events));
         let graphs = with_events.filter_map(|(id, _)| rooms.by_id.get(id)?.graph.as_ref());
         let behind = graphs.filter(|room| !room.has_published(cursor.position));

@@ -70,8 +70,8 @@ pub(crate) async fn list(
     };
 
     let user = session.user_id.clone();
-    let poll = poller.poll(&user, None, Duration::ZERO);
-    poll.now(None, move |_, snapshot| {
+    let mut poll = poller.poll(&user, None, None, Duration::ZERO);
+    poll.now(move |_, snapshot| {
         let found = newest(&notifications, &session.user_id, snapshot, is_wanted, limit + 1)?;
         let next_token = found.get(limit).map(|_| token(found[limit - 1].0));
         let listed = found.into_iter().take(limit).map(|(_, found)| match found {

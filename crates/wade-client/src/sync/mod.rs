@@ -83,7 +83,7 @@ pub(crate) async fn sync(
         true => cache.recall(&ask.session, ask.since),
         false => SentMembers::default(),
     };
-    let (poll, mut seen) = (poller.poll(user_id, Some(device_id), ask.timeout), ask.since);
+    let mut poll = poller.poll(user_id, Some(device_id), ask.since, ask.timeout);
     let mut is_due = ask.has_turned_lazy() || ask.held_back_by_synapse_after().is_some();
     loop {
         let (asked, sources, mut sent) = (ask.clone(), sources.clone(), sent.clone());
@@ -93,13 +93,12 @@ pub(crate) async fn sync(
             Ok((is_empty, response.into_body()?, snapshot.cursor, sent))
         };
         let (is_empty, body, next_batch, sent) = match std::mem::take(&mut is_due) {
-            true => poll.now(seen, read).await?,
-            false => poll.next_or(seen, |rooms| ask.flagged.until_one_ends(rooms), read).await?,
+            true => poll.now(read).await?,
+            false => poll.next_or(|rooms| ask.flagged.until_one_ends(rooms), read).await?,
         };
         if !is_empty || poll.has_expired() {
             cache.keep(&ask.session, next_batch, sent);
             return Ok(body);
         }
-        seen = Some(next_batch);
     }
 }

@@ -256,8 +256,9 @@ impl Worker {
     async fn wait(&self) -> Result<(Pending, Cursor), MatrixError> {
         let (notifications, user) = (self.notifications.clone(), self.key.user_id.clone());
         let (since, unread_rooms) = (self.since.position, self.unread_rooms.clone());
-        let poll = self.poller.poll(&self.key.user_id, None, Duration::from_hours(24));
-        poll.next(Some(self.since), move |store, snapshot| {
+        let mut poll =
+            self.poller.poll(&self.key.user_id, None, Some(self.since), Duration::from_hours(24));
+        poll.next(move |store, snapshot| {
             let find =
                 |it: &mut Recipient| Pending::find(store, it, &user, snapshot, since, unread_rooms);
             Ok((notifications.of(&user, find)?, snapshot.cursor))

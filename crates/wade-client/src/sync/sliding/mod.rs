@@ -50,8 +50,7 @@ pub(crate) async fn sync(
         poller.wait_for_catch_up(user_id).await?;
     }
     let before = Box::pin(connections.recall((&store, &poller), &request)).await?;
-    let (poll, mut seen) =
-        (poller.poll(user_id, Some(device_id), request.timeout), request.since());
+    let mut poll = poller.poll(user_id, Some(device_id), request.since(), request.timeout);
     // A request that asks for more than the last one may have an answer though nothing has changed.
     let mut may_wait = before.asked == Some(request.fingerprint())
         && request.is_level()
@@ -61,26 +60,25 @@ pub(crate) async fn sync(
         let read = move |store: &Store, snapshot: &Snapshot| {
             let (is_empty, response) = answer(store, &sources, snapshot, &asked, &mut after)?;
             let events = response.rooms.values().map(RoomResult::event_count).sum();
-            Ok((is_empty, into_body(response, events)?, snapshot.cursor, after))
+            Ok((is_empty, into_body(response, events)?, after))
         };
-        let (is_empty, body, now, mut after) = match may_wait {
-            true => poll.next_or(seen, |rooms| request.flagged.until_one_ends(rooms), read).await?,
-            false => poll.now(seen, read).await?,
+        let (is_empty, body, mut after) = match may_wait {
+            true => poll.next_or(|rooms| request.flagged.until_one_ends(rooms), read).await?,
+            false => poll.now(read).await?,
         };
         if !is_empty || poll.has_expired() {
             Box::pin(saved::save(&store, &request, &before, &mut after)).await;
             connections.keep(&request, before, after);
             return Ok(body);
         }
-        (seen, may_wait) = (Some(now), true);
+        may_wait = true;
     }
 }
 
+/// It never repeats the request's `txn_id`. That would tell the client that we keep its parameters.
 #[derive(Serialize)]
 struct Response {
     pos: Pos,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    txn_id: Option<String>,
     lists: BTreeMap<String, ListResult>,
     rooms: BTreeMap<OwnedRoomId, RoomResult>,
     extensions: Extensions,
@@ -132,5 +130,5 @@ fn answer(
     (connection.id, connection.counts) = (rand::random(), counts);
     connection.saved = Some(saved::id_of(connection));
     let pos = connection.pos(Token::Stream(snapshot.now, snapshot.cursor.memory), flagged);
-    Ok((is_empty, Response { pos, txn_id: request.body.txn_id.clone(), lists, rooms, extensions }))
+    Ok((is_empty, Response { pos, lists, rooms, extensions }))
 }

@@ -44,7 +44,6 @@ pub(super) struct Request {
 #[serde(default)]
 pub(super) struct Body {
     pub conn_id: Option<String>,
-    pub txn_id: Option<String>,
     pub lists: BTreeMap<String, List>,
     pub room_subscriptions: BTreeMap<OwnedRoomId, RoomConfig>,
     pub extensions: Extensions,

@@ -7,6 +7,7 @@ mod follower;
 mod gaps;
 mod hidden_successors;
 mod late;
+mod long_polls;
 mod partial;
 mod redacted_state;
 mod sleepers;

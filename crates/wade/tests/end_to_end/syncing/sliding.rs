@@ -46,7 +46,7 @@ impl<'u> Slider<'u> {
     }
 
     /// Waits for longer than a test may, so the answer must come of a wake-up.
-    async fn wait(&mut self) -> Value {
+    pub(super) async fn wait(&mut self) -> Value {
         self.sync(600_000).await
     }
 
@@ -527,4 +527,14 @@ async fn a_restart_repeats_nothing_of_a_room_in_the_window_or_behind_it() {
     assert_eq!(rooms(&answer), [&behind]);
     let entry = &answer["rooms"][&behind];
     assert_eq!((bodies(entry), entry.get("initial")), (vec!["In a lost answer".to_owned()], None));
+}
+
+/// A client that sees its `txn_id` again takes its parameters for kept, and stops sending them.
+#[tokio::test]
+async fn an_answer_does_not_promise_to_keep_the_requests_parameters() {
+    let server = World::new().wade().await;
+    let ada = server.user("ada").await;
+    let mut slider = Slider::new(&ada, 1);
+    slider.body["txn_id"] = "first".into();
+    assert_eq!(slider.now().await.get("txn_id"), None);
 }
