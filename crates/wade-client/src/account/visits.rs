@@ -47,9 +47,16 @@ pub(crate) struct Visit {
 }
 
 impl Visit {
-    /// A form that is sent to the page's own URL.
+    /// A form that is sent to the page's own URL. Its ID tells a [repeat](super::Repeats) from the
+    /// same choice on a later page.
     pub(crate) fn form(&self, fields: Markup) -> Markup {
-        html! { form method="post" { input type="hidden" name="ticket" value=(self.ticket); (fields) } }
+        html! {
+            form method="post" {
+                input type="hidden" name="ticket" value=(self.ticket);
+                input type="hidden" name="form_id" value=(random_word());
+                (fields)
+            }
+        }
     }
 }
 

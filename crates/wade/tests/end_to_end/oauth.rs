@@ -315,3 +315,26 @@ async fn a_form_of_the_account_page_that_a_browser_sends_again_lets_nobody_in() 
     let again = post(page, &form).await;
     assert!(again.text().contains("has been done") && !again.text().contains("ticket"));
 }
+
+#[tokio::test]
+async fn a_device_that_has_come_back_is_logged_out_again_in_the_same_visit() {
+    let (_server, app) = App::start().await;
+    let url = app.url("account_management_uri");
+    let log_in = async || app.session(&consent(&app.login_url(), "true").await).await;
+    let log_out = async |from: &Page| {
+        let (ticket, id) = (from.field("ticket"), from.field("form_id"));
+        post(url, &[("ticket", &ticket), ("form_id", &id), ("log_out", "PHONE12345")]).await
+    };
+    let phone = log_in().await;
+    let first = post(url, &[("username", "ada"), ("password", PASSWORD)]).await;
+    let second = log_out(&first).await;
+    phone.get("/account/whoami").await.refused(401, "M_UNKNOWN_TOKEN");
+
+    // Only a form that is sent for the first time carries the visit on.
+    for (page, goes_on) in [(&second, true), (&first, false)] {
+        let phone = log_in().await;
+        let answer = log_out(page).await;
+        phone.get("/account/whoami").await.refused(401, "M_UNKNOWN_TOKEN");
+        assert_eq!(answer.text().contains("ticket"), goes_on);
+    }
+}
