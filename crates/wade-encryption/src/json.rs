@@ -16,6 +16,15 @@ pub(crate) fn is_shallow_object(json: &RawValue) -> bool {
         && serde_json::from_str(json.get()).is_ok_and(|Depth(depth)| depth <= limits::JSON_DEPTH)
 }
 
+pub(crate) fn has_field(json: &RawValue, wanted: &str) -> bool {
+    let mut is_there = false;
+    let look = |name: &str, _| {
+        is_there |= name == wanted;
+        Ok(())
+    };
+    each_field(json.get(), look).is_ok() && is_there
+}
+
 struct Depth(usize);
 
 impl<'j> Deserialize<'j> for Depth {

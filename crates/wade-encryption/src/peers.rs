@@ -8,7 +8,10 @@ use std::{
 
 use futures_util::future::join_all;
 use http::StatusCode;
-use ruma::{OwnedServerName, OwnedUserId, ServerName, UserId};
+use ruma::{
+    OwnedServerName, OwnedUserId, ServerName, UserId,
+    api::federation::keys::{claim_keys, get_keys},
+};
 use serde_json::{Value, json, value::RawValue};
 use tokio::time::{sleep, timeout};
 use wade_limits::{Exceeded, RateLimiter, RateLimits, encryption as limits, sizes};
@@ -18,6 +21,7 @@ use wade_rooms::Rooms;
 use crate::{
     answers::{AnswerBudget, Held, Holder, Turn},
     checks,
+    json::has_field,
 };
 
 pub(crate) type ByUser<T> = BTreeMap<OwnedUserId, T>;
@@ -28,6 +32,20 @@ pub(crate) type Failures = BTreeMap<OwnedServerName, Value>;
 pub(crate) struct Answer<T> {
     pub asked: ByUser<T>,
     pub json: Box<RawValue>,
+}
+
+/// A question about users' keys.
+pub(crate) trait KeyRequest: FederationRequest {
+    /// The field that every answer has. JSON without it is a proxy's page.
+    const SECTION: &str;
+}
+
+impl KeyRequest for get_keys::v1::Request {
+    const SECTION: &str = "device_keys";
+}
+
+impl KeyRequest for claim_keys::v1::Request {
+    const SECTION: &str = "one_time_keys";
 }
 
 #[derive(Clone)]
@@ -106,7 +124,7 @@ impl Peers {
 
     /// Sends each server the requests that `request` makes of its own users. A server may both have
     /// answers and be among the failures, if it answered for only some of them.
-    pub(crate) async fn ask<T: Clone, R: FederationRequest>(
+    pub(crate) async fn ask<T: Clone, R: KeyRequest>(
         &self,
         asker: &UserId,
         users: ByUser<T>,
@@ -156,7 +174,7 @@ impl Peers {
     }
 
     /// A question or an answer that is too large is halved, so that one user hides nobody else's keys.
-    async fn ask_in_parts<T: Clone, R: FederationRequest>(
+    async fn ask_in_parts<T: Clone, R: KeyRequest>(
         &self,
         server: &ServerName,
         users: &[(OwnedUserId, T)],
@@ -169,6 +187,9 @@ impl Peers {
         while let Some(part) = parts.pop_front() {
             let asked = || ByUser::from_iter(part.iter().cloned());
             match self.send(server, request(asked())).await {
+                Ok(json) if !has_field(&json, R::SECTION) => {
+                    return Err(Error::bad_answer("it says nothing of keys"));
+                }
                 Ok(json) => answers.push((asked(), holder.hold(server, part.len(), json))),
                 Err(error) if !may_be_too_large(&error) => return Err(error),
                 Err(error) if part.len() == 1 => outcome = Err(error),

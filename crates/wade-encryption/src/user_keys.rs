@@ -76,13 +76,14 @@ impl UserKeys {
     }
 
     /// What a server's answer says of those whom it was asked about, without the keys that are
-    /// malformed or another user's.
-    pub(crate) fn in_answer<T>(answer: Answer<T>) -> Result<ByUser<Self>> {
-        let mut found = ByUser::from_iter(answer.asked.into_keys().map(|it| (it, Self::default())));
+    /// malformed or another user's. `None` for one whom it does not name.
+    pub(crate) fn in_answer<T>(answer: Answer<T>) -> Result<ByUser<Option<Self>>> {
+        let mut found = ByUser::from_iter(answer.asked.into_keys().map(|it| (it, None::<Self>)));
         each_field(answer.json.get(), |section, users| {
             each_field(users.get(), |user, json| {
                 let Ok(user) = <&UserId>::try_from(user) else { return Ok(()) };
                 let Some(keys) = found.get_mut(user) else { return Ok(()) };
+                let keys = keys.get_or_insert_default();
                 match section {
                     "master_keys" => keys.master = Signed::parse_key_of(user, json.get()),
                     "self_signing_keys" => {

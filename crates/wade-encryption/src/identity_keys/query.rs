@@ -82,10 +82,10 @@ impl IdentityKeys {
             self.peers.ask(asker, all_devices, wait, query::Request::new).await;
         for answer in answers {
             for (user, keys) in self.store.read(move |_| UserKeys::in_answer(answer)).await? {
-                if let Some(vacancy) = missing.remove(&user).flatten() {
+                if let Some((vacancy, keys)) = missing.remove(&user).flatten().zip(keys.as_ref()) {
                     vacancy.fill(keys.clone());
                 }
-                found.insert(user, keys);
+                found.insert(user, keys.unwrap_or_default());
             }
         }
         missing.retain(|user, _| failures.contains_key(user.server_name()));

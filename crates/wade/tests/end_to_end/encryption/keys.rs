@@ -7,7 +7,9 @@ use futures_util::future::join_all;
 use serde_json::{Value, json};
 use tokio::{sync::watch, time::sleep};
 
-use super::{Syncs, claim, device_keys, encrypted_room, key_of, keys_named, upload_device_keys};
+use super::{
+    Syncs, claim, device_keys, encrypted_room, key_of, keys_named, query, upload_device_keys,
+};
 use crate::harness::{Puppet, User, World};
 
 #[tokio::test]
@@ -388,4 +390,27 @@ async fn a_member_that_keeps_claiming_one_time_keys_leaves_the_last_for_other_se
         claim(&bob).await.contains("once"),
         "known issue: a member has used up the one-time keys"
     );
+}
+
+#[tokio::test]
+async fn an_answer_that_says_nothing_of_a_users_devices_is_not_taken_to_deny_them() {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated_wade(), world.wade());
+    let (ada, bob) = tokio::join!(hub.user("ada"), home.user("bob"));
+    upload_device_keys(&ada, "hers").await;
+    let room = encrypted_room(&ada).await;
+    bob.join(&room, hub.name()).await;
+    crate::joining::converge(&ada, &bob, &room).await;
+
+    gate.invent("/user/keys/", json!({ "status": "maintenance" }));
+    let wanted = json!({ "one_time_keys": { &ada.id: { &ada.device_id: "signed_curve25519" } } });
+    for answer in [query(&bob, &ada).await, bob.post("/keys/claim", wanted).await.ok()] {
+        assert!(answer["failures"].get(hub.name()).is_some(), "{answer}");
+    }
+    gate.invent_nothing();
+    gate.invent("/user/keys/", json!({ "device_keys": {} }));
+    assert_eq!(key_of(&bob, &ada).await, None);
+
+    gate.invent_nothing();
+    assert_eq!(key_of(&bob, &ada).await.as_deref(), Some("hers"));
 }
