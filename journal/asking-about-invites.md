@@ -23,7 +23,7 @@ If the room's graph brings the invite after all, it is shown again. The notice o
 ### Whose refusal counts
 
 At first any 403 did. A tester then saw true invites end after a minute, while the room's ACL or Synapse's list of allowed servers shut us out. So a refusal is followed by a request to join in room version 1.
-A server that hears us answers that with 400, and one that does not with 403 again, which counts as silence.
+A server that hears us answers that with 400, and one that does not with 403 again, which counts as silence. A server with [partial state](bugs/an-invite-vanished-while-its-synapse-was-partial.md) has no say either.
 
 A server that never got the invite refuses too, and would end a true one. So a third server counts only if it has cited the invite, in a template or in a removal. It can do that only while the invite stands.
 So the servers that the invite names are also asked during its first twenty minutes, until each has cited it, and that is kept on disk. They are asked again only when the first server is silent or out of the room.

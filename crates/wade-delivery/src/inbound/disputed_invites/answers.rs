@@ -29,26 +29,32 @@ pub(super) struct ThirdAnswer {
 }
 
 /// The answers that count. The `first` server's settles the matter, if it knows. A third server that never
-/// got the invite has nothing to leave either. So its denial counts only if it has had the invite, or if the
-/// first server has put that `in_doubt` and has since left the room.
-pub(super) fn believed(first: Answer, in_doubt: bool, others: Vec<ThirdAnswer>) -> Vec<Answer> {
+/// got the `invite` has nothing to leave either, or still has the knock. So its denial counts only if it has had
+/// the invite, or if the first server has put that `in_doubt` and has since left the room.
+pub(super) fn believed(
+    invite: &EventId,
+    first: Answer,
+    in_doubt: bool,
+    others: Vec<ThirdAnswer>,
+) -> Vec<Answer> {
     if first.is_informed() {
         return vec![first];
     }
     let believes_any = in_doubt && first == Answer::NotInTheRoom;
-    let counts = |it: &ThirdAnswer| {
-        it.answer != Answer::NothingToLeave || it.has_cited_it_before || believes_any
-    };
+    let denies = |answer: &Answer| answer.is_informed() && !answer.cites(invite);
+    let counts = |it: &ThirdAnswer| !denies(&it.answer) || it.has_cited_it_before || believes_any;
     others.into_iter().filter(counts).map(|it| it.answer).chain([first]).collect()
 }
 
 #[cfg(test)]
 mod tests {
+    use ruma::event_id;
+
     use super::{Answer::*, *};
 
     fn is_denied(first: Answer, in_doubt: bool, has_cited_it_before: bool) -> bool {
         let third = ThirdAnswer { answer: NothingToLeave, has_cited_it_before };
-        believed(first, in_doubt, vec![third]).contains(&NothingToLeave)
+        believed(event_id!("$invite"), first, in_doubt, vec![third]).contains(&NothingToLeave)
     }
 
     #[test]
@@ -56,6 +62,16 @@ mod tests {
         assert!(is_denied(Silent, false, true));
         assert!(is_denied(NotInTheRoom, false, true));
         assert!(!is_denied(Cites(Vec::new()), true, true));
+    }
+
+    #[test]
+    fn a_third_server_that_still_has_the_knock_brings_it_back_only_if_it_has_had_the_invite() {
+        let knock = Cites(vec![event_id!("$knock").to_owned()]);
+        for has_cited_it_before in [false, true] {
+            let third = ThirdAnswer { answer: knock.clone(), has_cited_it_before };
+            let answers = believed(event_id!("$invite"), Silent, false, vec![third]);
+            assert_eq!(answers.contains(&knock), has_cited_it_before);
+        }
     }
 
     #[test]

@@ -17,7 +17,7 @@ use ruma::{
     },
     serde::Raw,
 };
-use wade_graph::{Draft, Membership, Pdu};
+use wade_graph::{Draft, Membership, Pdu, RoomVersion};
 use wade_protocol::failed_invite::FailedInvite;
 use wade_resync::peer_client::TEMPLATE_LIMITS;
 use wade_rooms::Result;
@@ -154,7 +154,7 @@ impl DisputedInvites {
         if !batch.is_empty() {
             self.store.commit(batch).await?;
         }
-        Ok(believed(first, is_doubted, thirds))
+        Ok(believed(invite.id(), first, is_doubted, thirds))
     }
 
     async fn ask(&self, server: &ServerName, room: &RoomId, user: &UserId) -> Answer {
@@ -165,20 +165,32 @@ impl DisputedInvites {
                 Answer::Cites(cited.ok().flatten().unwrap_or_default())
             }
             Err(error) => match error.denial().map(u16::from) {
-                Some(403) if self.lets_us_ask(server, room, user).await => Answer::NothingToLeave,
+                Some(403) => self.weigh_refusal(server, room, user).await,
                 Some(400 | 404) => Answer::NotInTheRoom,
                 _ => Answer::Silent,
             },
         }
     }
 
-    /// A server that shuts us out, by the room's ACL or its own list, refuses just as one does that has no
-    /// invite. So it is asked for a join in a version that no room of ours has. It finds fault with that
-    /// only if it hears us at all, and before it looks at the user.
-    async fn lets_us_ask(&self, server: &ServerName, room: &RoomId, user: &UserId) -> bool {
-        let mut request = make_join::Request::new(room.to_owned(), user.to_owned());
-        request.ver = vec![RoomVersionId::V1];
-        let answer = self.transport.send_within(server, request, TEMPLATE_LIMITS).await;
-        answer.err().is_none_or(|error| matches!(error.denial().map(u16::from), Some(400 | 404)))
+    /// Two kinds of server refuse a leave just as one does that has no invite, so it is asked for joins too.
+    async fn weigh_refusal(&self, server: &ServerName, room: &RoomId, user: &UserId) -> Answer {
+        let refusal_of_a_join_in = async |versions| {
+            let mut request = make_join::Request::new(room.to_owned(), user.to_owned());
+            request.ver = versions;
+            let answer = self.transport.send_within(server, request, TEMPLATE_LIMITS).await;
+            answer.err().map(|error| error.denial().map(u16::from))
+        };
+        match refusal_of_a_join_in(RoomVersion::ALL.map(RoomVersion::id).into()).await {
+            None | Some(Some(400)) => Answer::NothingToLeave,
+            // One has left the room or has partial state, which lacks our user whatever the room has.
+            Some(Some(404)) => Answer::NotInTheRoom,
+            // The other shuts us out, by the room's ACL or its own list. A server finds fault with a version
+            // that no room of ours has only if it hears us at all, and before it looks at the user.
+            Some(Some(403)) => match refusal_of_a_join_in(vec![RoomVersionId::V1]).await {
+                None | Some(Some(400)) => Answer::NothingToLeave,
+                Some(_) => Answer::Silent,
+            },
+            Some(_) => Answer::Silent,
+        }
     }
 }

@@ -72,3 +72,27 @@ async fn the_refusal_of_a_server_that_shuts_us_out_ends_no_invite() {
     hubs_gate.forbid(&[]);
     eventually("the invite has ended", async || (!is_invited().await).then_some(())).await;
 }
+
+#[tokio::test]
+async fn the_refusal_of_a_server_with_partial_state_ends_no_invite() {
+    let world = World::new();
+    let ((hub, hubs_gate), (home, gate)) = tokio::join!(world.gated_wade(), world.gated_wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    let is_invited = async || bob.sync(None).await["rooms"]["invite"].get(&room).is_some();
+    gate.lose_answers("/invite/");
+    // So Synapse answers. It finds fault with a join's version before it looks at its state.
+    hubs_gate.answer_some(|request| match request {
+        it if it.contains("/make_leave/") => Some((403, r#"{"errcode":"M_FORBIDDEN"}"#)),
+        it if it.contains("ver=12") => Some((404, r#"{"errcode":"M_NOT_FOUND"}"#)),
+        _ => None,
+    });
+
+    assert_ne!(ada.act(&room, "invite", &bob).await.status, 200);
+
+    let asked = || hubs_gate.requests().iter().filter(|it| it.contains("/make_leave/")).count();
+    let has_weighed_it = async || (asked() > 2 || !is_invited().await).then_some(());
+    eventually("the refusal has been weighed", has_weighed_it).await;
+    assert!(is_invited().await);
+    hubs_gate.release();
+    eventually("the invite has ended", async || (!is_invited().await).then_some(())).await;
+}
