@@ -17,6 +17,7 @@ use wade_limits::{
     sizes,
 };
 use wade_net::{Error, Limits, WellFormed};
+use wade_tasks::blocking;
 
 use crate::{
     Directory, Hierarchy, Summary,
@@ -44,7 +45,7 @@ impl Directory {
         suggested_only: bool,
     ) -> Option<Hierarchy> {
         let mut asked: Vec<&ServerName> = Vec::new();
-        for server in via.iter().map(AsRef::as_ref).chain(id.server_name()) {
+        for server in via.iter().map(AsRef::as_ref) {
             if server == self.server_name || asked.contains(&server) || self.is_silent(server) {
                 continue;
             } else if asked.len() == SERVERS_ASKED {
@@ -84,7 +85,9 @@ impl Directory {
                 .await
                 .ok();
         }
-        from_answer(answer?, suggested_only).map_err(Error::bad_answer)
+        let (answer, server) = (answer?, server.to_owned());
+        let found = blocking(move || from_answer(answer, server, suggested_only)).await;
+        found.map_err(Error::bad_answer)?.map_err(Error::bad_answer)
     }
 
     /// Any answer to any request ends a silence.
@@ -103,7 +106,11 @@ struct Answer {
     inaccessible_children: WellFormed<OwnedRoomId>,
 }
 
-fn from_answer(answer: Answer, suggested_only: bool) -> serde_json::Result<Hierarchy> {
+fn from_answer(
+    answer: Answer,
+    server: OwnedServerName,
+    suggested_only: bool,
+) -> serde_json::Result<Hierarchy> {
     #[derive(Deserialize)]
     struct Space {
         children_state: WellFormed<Child>,
@@ -111,7 +118,8 @@ fn from_answer(answer: Answer, suggested_only: bool) -> serde_json::Result<Hiera
         children_omitted: bool,
     }
     let space: Space = serde_json::from_str(answer.room.get())?;
-    let summary = Summary::from(serde_json::from_str::<Listed>(answer.room.get())?);
+    let told = |listed: Listed| Summary { told_by: Some(server.clone()), ..listed.into() };
+    let summary = told(serde_json::from_str(answer.room.get())?);
     let mut children = Children::new(suggested_only);
     if summary.is_space() {
         space.children_state.0.into_iter().for_each(|child| children.add(child));
@@ -120,7 +128,7 @@ fn from_answer(answer: Answer, suggested_only: bool) -> serde_json::Result<Hiera
     room.children_omitted |= space.children_omitted;
     Ok(Hierarchy {
         room,
-        children: answer.children.0.into_iter().map(|it| Parent::childless(it.into())).collect(),
+        children: answer.children.0.into_iter().map(|it| Parent::childless(told(it))).collect(),
         inaccessible_children: answer.inaccessible_children.0,
     })
 }

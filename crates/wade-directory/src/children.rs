@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedServerName, OwnedUserId};
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, value::RawValue};
-use wade_graph::{Graph, Prefix};
+use serde_json::value::RawValue;
+use wade_graph::{Graph, MAX_PDU_BYTES, Prefix};
 use wade_limits::sizes;
+use wade_net::{Tolerant, WellFormed};
 use wade_rooms::View;
 
 /// An `m.space.child` event, stripped.
@@ -21,23 +22,32 @@ pub(crate) struct Child {
     content: Box<RawValue>,
 }
 
+/// What we read of a child's content. No rule checks it, so an odd field counts as absent.
+#[derive(Deserialize)]
+struct Link {
+    via: WellFormed<OwnedServerName>,
+    order: Tolerant<String>,
+    suggested: Tolerant<bool>,
+}
+
 impl Child {
-    fn field(&self, name: &str) -> Value {
-        let mut content: Value = serde_json::from_str(self.content.get()).unwrap_or_default();
-        content.get_mut(name).map(Value::take).unwrap_or_default()
+    /// `None` if no event could have that content.
+    fn link(&self) -> Option<Link> {
+        let content = self.content.get();
+        let is_possible = content.len() <= MAX_PDU_BYTES && content.starts_with('{');
+        is_possible.then(|| serde_json::from_str(content).ok())?
     }
 
     pub(crate) fn via(&self) -> impl Iterator<Item = OwnedServerName> {
-        let listed = if let Value::Array(listed) = self.field("via") { listed } else { Vec::new() };
-        listed.into_iter().filter_map(|server| server.as_str()?.try_into().ok())
+        self.link().into_iter().flat_map(|link| link.via.0)
     }
 
     /// Client-Server API, "Ordering of children within a space".
-    fn rank(&self) -> Rank {
-        let is_valid = |order: &&str| {
+    fn rank(&self, order: Option<String>) -> Rank {
+        let is_valid = |order: &String| {
             order.len() <= 50 && order.bytes().all(|byte| (b' '..=b'~').contains(&byte))
         };
-        let order = self.field("order").as_str().filter(is_valid).map(str::to_owned);
+        let order = order.filter(is_valid);
         (order.is_none(), order, self.origin_server_ts, self.room_id.clone())
     }
 }
@@ -60,10 +70,11 @@ impl Children {
 
     /// An event that names no server is a removal, and takes no room.
     pub(crate) fn add(&mut self, child: Child) {
-        if child.via().next().is_none() || self.suggested_only && child.field("suggested") != true {
+        let Some(Link { via, order, suggested }) = child.link() else { return };
+        if via.0.is_empty() || self.suggested_only && suggested.0 != Some(true) {
             return;
         }
-        let rank = child.rank();
+        let rank = child.rank(order.0);
         if self.first_omitted.as_ref().is_some_and(|omitted| *omitted < rank) {
             return;
         }

@@ -2,11 +2,13 @@
 
 use std::ops::Not;
 
-use ruma::{OwnedRoomId, RoomId, ServerName};
+use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
 use serde::Serialize;
+use tokio::sync::Mutex;
 use wade_http::Result;
 use wade_limits::{directory::PAGE_ROOMS, sizes};
 use wade_rooms::{Room, View};
+use wade_tasks::Turns;
 
 use crate::{
     Asker, Directory, Summary,
@@ -33,6 +35,12 @@ pub(crate) struct Parent {
     pub(crate) children_omitted: bool,
 }
 
+impl From<Parent> for Hierarchy {
+    fn from(room: Parent) -> Self {
+        Self { room, children: Vec::new(), inaccessible_children: Vec::new() }
+    }
+}
+
 impl Parent {
     pub(crate) fn childless(summary: Summary) -> Self {
         Self { summary, children_state: Vec::new(), children_omitted: false }
@@ -44,6 +52,19 @@ impl Parent {
             children_omitted: children.are_cut_short(),
             children_state: children.in_order(),
         }
+    }
+}
+
+/// Anybody may ask about a space, and a large one is long to read. So that is done for one server at a
+/// time, and each has one place in the queue.
+pub(crate) struct Describing {
+    by_server: Turns<OwnedServerName>,
+    of_all: Mutex<()>,
+}
+
+impl Default for Describing {
+    fn default() -> Self {
+        Self { by_server: Turns::new(1), of_all: Mutex::default() }
     }
 }
 
@@ -59,6 +80,8 @@ impl Directory {
         server: &ServerName,
         suggested_only: bool,
     ) -> Result<Hierarchy> {
+        let _of_server = self.describing.by_server.take(server.to_owned()).await;
+        let _turn = self.describing.of_all.lock().await;
         let room = self.parent_for(server, id, suggested_only).await?.ok_or_else(not_found)?;
         let (mut children, mut inaccessible_children) = (Vec::new(), Vec::new());
         let ids = room.children_state.iter().map(|child| child.room_id.clone());

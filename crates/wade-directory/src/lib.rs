@@ -44,7 +44,8 @@ pub struct Directory {
     /// caller at a time, which leaves the store's other threads to the users.
     listing: Arc<Mutex<published::LastListed>>,
     summaries: Arc<Derived<Summary>>,
-    walks: walk::Walks,
+    describing: Arc<hierarchy::Describing>,
+    walks: Arc<walk::Walks>,
     silences: asking::Silences,
 }
 
@@ -62,7 +63,8 @@ impl Directory {
             transport,
             listing: Arc::default(),
             summaries: Arc::new(Derived::new(SUMMARIES_BYTES, Summary::of, Summary::weight)),
-            walks: walk::Walks::default(),
+            describing: Arc::default(),
+            walks: Arc::default(),
             silences: asking::Silences::default(),
         }
     }
@@ -76,19 +78,13 @@ impl Directory {
         via: &[OwnedServerName],
         asker: &Asker,
     ) -> Result<Summary> {
-        let summary = match self.live_room(id) {
-            Some(room) => Some(self.summary_of(room).await?),
+        let found = match self.live_room(id) {
+            Some(room) => Some(hierarchy::Parent::childless(self.summary_of(room).await?).into()),
             // Nobody who has not logged in may make us contact other servers.
             None if *asker == Asker::Anonymous => None,
-            None => {
-                let via = self.likely_residents(asker, id, via).await?;
-                self.ask_about(id, &via, true).await.map(|answer| answer.room.summary)
-            }
+            None => self.ask_about(id, &self.likely_residents(asker, id, via).await?, true).await,
         };
-        match summary {
-            Some(summary) if self.may_preview(asker, &summary).await? => Ok(summary),
-            _ => Err(not_found()),
-        }
+        Ok(self.previewable(asker, found, true).await?.ok_or_else(not_found)?.room.summary)
     }
 
     fn live_room(&self, id: &RoomId) -> Option<Room> {

@@ -5,6 +5,7 @@ use ruma::{
     room::{JoinRuleKind, JoinRuleSummary, RestrictedSummary, RoomSummary},
 };
 use serde::Deserialize;
+use wade_limits::directory::ALLOWED_ROOMS;
 use wade_net::{Tolerant, WellFormed};
 
 use crate::Summary;
@@ -29,7 +30,8 @@ pub(crate) struct Listed {
 }
 
 impl From<Listed> for Summary {
-    fn from(listed: Listed) -> Self {
+    fn from(mut listed: Listed) -> Self {
+        listed.allowed_room_ids.0.truncate(ALLOWED_ROOMS);
         let allowed = RestrictedSummary::new(listed.allowed_room_ids.0);
         let join_rule = match listed.join_rule.map_or(Some(JoinRuleKind::Public), |rule| rule.0) {
             Some(JoinRuleKind::Restricted) => JoinRuleSummary::Restricted(allowed),

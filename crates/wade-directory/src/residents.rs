@@ -2,6 +2,7 @@
 
 use ruma::{OwnedServerName, OwnedUserId, RoomId, serde::Raw};
 use serde::Deserialize;
+use serde_json::value::RawValue;
 use wade_graph::Membership;
 use wade_http::Result;
 use wade_limits::directory::SERVERS_ASKED;
@@ -33,8 +34,7 @@ impl Directory {
             servers.extend(outside.via.iter().cloned());
             let preview = outside.stripped_state.iter().map(Raw::json);
             let events = [&*outside.pdu].into_iter().chain(preview);
-            let sent = events.filter_map(|event| serde_json::from_str(event.get()).ok());
-            servers.extend(sent.map(|Sent { sender }| sender.server_name().to_owned()));
+            servers.extend(events.filter_map(senders_server));
         }
         // The invite may have come before our last member left.
         if let Some(room) = self.rooms.get(id) {
@@ -42,6 +42,27 @@ impl Directory {
         }
         Ok(servers)
     }
+
+    /// The server on whose word alone the asker is invited to a room that we are not in.
+    pub(crate) async fn outside_inviter(
+        &self,
+        asker: &Asker,
+        id: &RoomId,
+    ) -> Result<Option<OwnedServerName>> {
+        let (Asker::User(user), None) = (asker.clone(), self.live_room(id)) else {
+            return Ok(None);
+        };
+        let room = id.to_owned();
+        let record = self.store.read(move |store| store.membership(&user, &room)).await?;
+        let invite =
+            record.filter(|it| it.membership == Membership::Invite).and_then(|it| it.outside);
+        Ok(invite.and_then(|it| senders_server(&it.pdu)))
+    }
+}
+
+fn senders_server(event: &RawValue) -> Option<OwnedServerName> {
+    let Sent { sender } = serde_json::from_str(event.get()).ok()?;
+    Some(sender.server_name().to_owned())
 }
 
 /// The servers of a room that we are or were in. Those that let us in, or that the room itself relies

@@ -11,13 +11,15 @@ use wade_graph::{HistoryVisibility, Membership, Prefix};
 use wade_http::Result;
 use wade_rooms::View;
 
-use crate::{Directory, children::json_bytes};
+use crate::{Directory, Hierarchy, children::json_bytes};
 
 #[derive(Clone, Debug)]
 pub struct Summary {
     pub room: RoomSummary,
     /// The count of members is then only of those who are known so far.
     pub partial_state: bool,
+    /// `None` if it is from our own state.
+    pub(crate) told_by: Option<OwnedServerName>,
 }
 
 impl Serialize for Summary {
@@ -43,7 +45,7 @@ pub enum Asker {
 
 impl From<RoomSummary> for Summary {
     fn from(room: RoomSummary) -> Self {
-        Self { room, partial_state: false }
+        Self { room, partial_state: false, told_by: None }
     }
 }
 
@@ -89,7 +91,7 @@ impl Summary {
         room.room_type = text(Kind::RoomCreate, "type")?.map(Into::into);
         room.encryption = text(Kind::RoomEncryption, "algorithm")?.map(Into::into);
         room.room_version = Some(view.version().id());
-        Ok(Self { room, partial_state: state.is_partial() })
+        Ok(Self { room, partial_state: state.is_partial(), told_by: None })
     }
 }
 
@@ -110,6 +112,23 @@ fn join_rule(content: &Value) -> JoinRuleSummary {
 }
 
 impl Directory {
+    /// `found`, if `asker` may preview it, or else what the server that has invited them says of the room.
+    pub(crate) async fn previewable(
+        &self,
+        asker: &Asker,
+        found: Option<Hierarchy>,
+        suggested_only: bool,
+    ) -> Result<Option<Hierarchy>> {
+        let Some(found) = found else { return Ok(None) };
+        let summary = &found.room.summary;
+        if self.may_preview(asker, summary).await? {
+            return Ok(Some(found));
+        }
+        let id = &summary.room.room_id;
+        let inviter = Vec::from_iter(self.outside_inviter(asker, id).await?);
+        Ok(self.ask_about(id, &inviter, suggested_only).await)
+    }
+
     /// A room may be previewed by whoever could read it, join it or knock on it, and by those who
     /// are in it or invited (Client-Server API, "Room Summaries").
     pub(crate) async fn may_preview(&self, asker: &Asker, summary: &Summary) -> Result<bool> {
@@ -123,6 +142,10 @@ impl Directory {
             if self.membership(asker, other).await? == Some(Membership::Join) {
                 return Ok(true);
             }
+        }
+        // Anybody can send an invite, and the room's servers may have answered for another user's sake.
+        if let Some(inviter) = self.outside_inviter(asker, &room.room_id).await? {
+            return Ok(summary.told_by == Some(inviter));
         }
         let membership = self.membership(asker, &room.room_id).await?;
         Ok(matches!(membership, Some(Membership::Join | Membership::Invite)))

@@ -2,18 +2,21 @@
 //!
 //! Between pages the walk is kept in memory. A client whose walk has been dropped starts again.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet, VecDeque},
+    sync::Arc,
+};
 
+use parking_lot::Mutex;
 use rand::distr::{Alphanumeric, SampleString};
 use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId};
 use serde::Serialize;
 use tokio::time::Instant;
 use wade_http::{MatrixError, Result};
-use wade_limits::directory::{PAGE_TIME, SERVERS_ASKED, WALK_ROOMS, WALKS_BYTES};
+use wade_limits::directory::{PAGE_BYTES, PAGE_TIME, SERVERS_ASKED, WALK_ROOMS, WALKS_BYTES};
 
 use crate::{
     Asker, Directory, Hierarchy, Summary,
-    cache::{self, ByteCache, Weighed},
     children::json_bytes,
     hierarchy::{Parent, knows_children},
     residents::known_residents,
@@ -36,13 +39,39 @@ pub struct SpacePage {
     next_batch: Option<String>,
 }
 
-/// The unfinished walks, by their tokens.
-#[derive(Clone)]
-pub(crate) struct Walks(Arc<ByteCache<String, Walk>>);
+/// The unfinished walks, the oldest first. Each page leaves one, and its token is used once, or twice if the
+/// answer is lost. So the newest are worth the most, which a cache that favours what has been used gets wrong.
+#[derive(Default)]
+pub(crate) struct Walks(Mutex<VecDeque<Paused>>);
 
-impl Default for Walks {
-    fn default() -> Self {
-        Self(cache::of_size(WALKS_BYTES))
+struct Paused {
+    token: String,
+    walk: Arc<Walk>,
+    bytes: usize,
+}
+
+impl Walks {
+    /// The client has had the page that gave `token`, so the token that asked for it is forgotten.
+    fn resume(&self, token: &str, scope: &Scope) -> Option<Walk> {
+        let mut all = self.0.lock();
+        let walk =
+            all.iter().rfind(|it| it.token == token && it.walk.scope == *scope)?.walk.clone();
+        all.retain(|it| walk.resumed_from.as_ref() != Some(&it.token));
+        drop(all);
+        Some(Walk { resumed_from: Some(token.to_owned()), ..Arc::unwrap_or_clone(walk) })
+    }
+
+    fn pause(&self, walk: Walk) -> String {
+        let (token, bytes) = (Alphanumeric.sample_string(&mut rand::rng(), 24), walk.bytes());
+        let mut all = self.0.lock();
+        let mut total = bytes + all.iter().map(|it| it.bytes).sum::<usize>();
+        while total > WALKS_BYTES
+            && let Some(oldest) = all.pop_front()
+        {
+            total -= oldest.bytes;
+        }
+        all.push_back(Paused { token: token.clone(), walk: walk.into(), bytes });
+        token
     }
 }
 
@@ -52,6 +81,7 @@ struct Walk {
     /// The last is next.
     ahead: Vec<Stop>,
     visited: HashSet<OwnedRoomId>,
+    resumed_from: Option<String>,
 }
 
 #[derive(Clone)]
@@ -71,7 +101,8 @@ enum Claim {
     Leaf(Arc<Summary>),
 }
 
-impl Weighed for Walk {
+impl Walk {
+    /// Roughly the memory that it holds.
     fn bytes(&self) -> usize {
         const ROOM: usize = 256;
         let summaries = self.ahead.iter().map(|stop| match &stop.claim {
@@ -80,13 +111,11 @@ impl Weighed for Walk {
         });
         ROOM * (self.ahead.len() + self.visited.len()) + summaries.sum::<usize>()
     }
-}
 
-impl Walk {
     fn new(scope: Scope) -> Self {
         let room_id = scope.root.clone();
         let root = Stop { room_id, via: Vec::new(), depth: 0, claim: Claim::Nothing };
-        Self { scope, ahead: vec![root], visited: HashSet::new() }
+        Self { scope, ahead: vec![root], visited: HashSet::new(), resumed_from: None }
     }
 
     /// Goes on with the children of a room at `depth`, before any other room.
@@ -96,57 +125,61 @@ impl Walk {
         }
         let space = WALK_ROOMS.saturating_sub(self.ahead.len() + self.visited.len());
         found.room.children_omitted |= found.room.children_state.len() > space;
+        let mut claims = claims_in(found);
         let children = found.room.children_state.iter().take(space).rev();
         self.ahead.extend(children.map(|child| Stop {
             room_id: child.room_id.clone(),
             via: child.via().take(SERVERS_ASKED + 1).collect(),
             depth: depth + 1,
-            claim: claim_about(found, &child.room_id),
+            claim: claims.remove(&child.room_id).unwrap_or(Claim::Nothing),
         }));
     }
 }
 
-fn claim_about(parent: &Hierarchy, id: &OwnedRoomId) -> Claim {
-    match parent.children.iter().map(|child| &child.summary).find(|it| it.room.room_id == *id) {
-        Some(it) if !it.is_space() => Claim::Leaf(it.clone().into()),
-        None if parent.inaccessible_children.contains(id) => Claim::Inaccessible,
-        _ => Claim::Nothing,
-    }
+/// Takes what an answer says of the children out of it. The other server chooses how long its lists are.
+fn claims_in(parent: &mut Hierarchy) -> HashMap<OwnedRoomId, Claim> {
+    let closed = parent.inaccessible_children.drain(..).map(|id| (id, Claim::Inaccessible));
+    let described = parent.children.drain(..).map(|Parent { summary, .. }| {
+        let id = summary.room.room_id.clone();
+        (id, if summary.is_space() { Claim::Nothing } else { Claim::Leaf(summary.into()) })
+    });
+    closed.chain(described).collect()
 }
 
 impl Directory {
     /// Up to `limit` of the rooms that the user may preview, after those of the page that gave `from`.
     pub async fn walk(&self, scope: Scope, from: Option<&str>, limit: usize) -> Result<SpacePage> {
         let (asker, deadline) = (Asker::User(scope.user.clone()), Instant::now() + PAGE_TIME);
-        let mut walk = match from.map(|token| self.walks.0.get(token)) {
+        let (suggested_only, unknown) = (scope.suggested_only, "That token is unknown or too old");
+        let mut walk = match from {
             None => Walk::new(scope),
-            Some(Some(walk)) if walk.scope == scope => Arc::unwrap_or_clone(walk),
-            Some(_) => return Err(MatrixError::invalid_param("That token is unknown or too old")),
+            Some(token) => self
+                .walks
+                .resume(token, &scope)
+                .ok_or_else(|| MatrixError::invalid_param(unknown))?,
         };
-        let mut rooms = Vec::new();
+        let (mut rooms, mut bytes) = (Vec::new(), 0);
         while let Some(stop) = walk.ahead.pop() {
             if !walk.visited.insert(stop.room_id.clone()) {
                 continue;
             }
-            match self.visit(&asker, &stop, walk.scope.suggested_only).await? {
-                Some(mut found) if self.may_preview(&asker, &found.room.summary).await? => {
+            let found = self.visit(&asker, &stop, suggested_only).await?;
+            match self.previewable(&asker, found, suggested_only).await? {
+                Some(mut found) => {
                     walk.descend(&mut found, stop.depth);
+                    bytes += json_bytes(&found.room);
                     rooms.push(found.room);
                 }
-                _ if stop.depth == 0 => {
+                None if stop.depth == 0 => {
                     return Err(MatrixError::forbidden("No such room, or you may not preview it"));
                 }
-                _ => {}
+                None => {}
             }
-            if rooms.len() >= limit || Instant::now() >= deadline {
+            if rooms.len() >= limit || bytes >= PAGE_BYTES || Instant::now() >= deadline {
                 break;
             }
         }
-        let next_batch = (!walk.ahead.is_empty()).then(|| {
-            let token = Alphanumeric.sample_string(&mut rand::rng(), 24);
-            self.walks.0.insert(token.clone(), walk.into());
-            token
-        });
+        let next_batch = (!walk.ahead.is_empty()).then(|| self.walks.pause(walk));
         Ok(SpacePage { rooms, next_batch })
     }
 
@@ -156,15 +189,14 @@ impl Directory {
         stop: &Stop,
         suggested_only: bool,
     ) -> Result<Option<Hierarchy>> {
-        let alone = |room| Hierarchy { room, children: vec![], inaccessible_children: vec![] };
         if let Some(room) = self.live_room(&stop.room_id) {
             let ours = self.as_parent(&room, suggested_only).await?;
             if knows_children(&room) || !ours.summary.is_space() {
-                return Ok(Some(alone(ours)));
+                return Ok(Some(ours.into()));
             }
             let via = known_residents(&room).await?;
             let theirs = self.ask_about(&stop.room_id, &via, suggested_only).await;
-            return Ok(theirs.or(Some(alone(ours))));
+            return Ok(theirs.or(Some(ours.into())));
         }
         Ok(match &stop.claim {
             Claim::Nothing => {
@@ -172,7 +204,7 @@ impl Directory {
                 self.ask_about(&stop.room_id, &via, suggested_only).await
             }
             Claim::Inaccessible => None,
-            Claim::Leaf(summary) => Some(alone(Parent::childless((**summary).clone()))),
+            Claim::Leaf(summary) => Some(Parent::childless((**summary).clone()).into()),
         })
     }
 }

@@ -22,12 +22,18 @@ pub const PAGE_ROOMS: usize = 50;
 /// After this, a page of a space is sent with the rooms that it has, and the next page goes on.
 pub const PAGE_TIME: Duration = Duration::from_secs(5);
 
+/// A page of a space ends once it has this size. Each of its rooms may have megabytes of children.
+pub const PAGE_BYTES: usize = 4 * MIB;
+
+/// More rooms than one join rule has space to allow. Each costs a look at the asker's membership.
+pub const ALLOWED_ROOMS: usize = 1600;
+
 /// The rooms that one walk through a space keeps track of. Any more are left out, and their
 /// space is flagged.
 pub const WALK_ROOMS: usize = 20_000;
 
 /// Memory for the walks whose next page has not been asked for yet.
-pub const WALKS_BYTES: u64 = 16 * MIB as u64;
+pub const WALKS_BYTES: usize = 16 * MIB;
 
 /// The most users in the answer to a search.
 pub const FOUND_USERS: usize = 100;

@@ -212,3 +212,29 @@ async fn a_server_that_is_slow_about_one_room_is_still_asked_about_its_others() 
 
     assert_eq!(texts(&walk(&ada, &club, "").await.into(), "/name"), ["club", "quick"]);
 }
+
+#[tokio::test]
+async fn a_new_walk_is_kept_though_old_ones_have_filled_the_memory_for_walks() {
+    let hub = World::new().wade().await;
+    let ada = hub.user("ada").await;
+    let club = space(&ada, "club").await;
+    let first = room(&ada, "first", "public_chat").await;
+    link(&ada, &club, &first, hub.name(), "a").await;
+    add_children(&ada, &club, 1500, |_| json!({ "via": [hub.name()] })).await;
+    let page = async |from: &str| {
+        let path = format!("/_matrix/client/v1/rooms/{club}/hierarchy?limit=1{from}");
+        ada.get(&path).await.ok()["next_batch"].as_str().map(|token| format!("&from={token}"))
+    };
+    for _ in 0..50 {
+        page(&page("").await.unwrap()).await;
+    }
+
+    let mut tokens = Vec::new();
+    for _ in 0..5 {
+        tokens.push(page("").await.unwrap());
+    }
+    for token in tokens {
+        // An answer may be lost, so the last token works again.
+        assert!(page(&token).await.is_some() && page(&token).await.is_some());
+    }
+}

@@ -23,6 +23,7 @@ mod persistent_floods;
 mod planted_keys;
 mod rates;
 mod slow_readers;
+mod spaces;
 mod standing;
 mod unauthenticated;
 pub(crate) mod unstorable_events;
