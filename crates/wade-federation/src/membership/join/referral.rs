@@ -57,24 +57,28 @@ impl Remote {
         let Some(referral) = referral_in(&refusal) else { return Err(refusal) };
         let theirs = pin!(self.follow(wish, &referral));
         if !referral.is_early {
-            return theirs.await.ok_or(refusal);
+            return theirs.await?.ok_or(refusal);
         }
         match future::select(pin!(ask(Referrals::Unwelcome)), theirs).await {
             Either::Left((Err(refusal), theirs)) if is_not_ready(&refusal) => {
-                theirs.await.ok_or(refusal)
+                theirs.await?.ok_or(refusal)
             }
             Either::Left((its_own, _)) => its_own,
-            Either::Right((Some(offer), _)) => Ok(offer),
-            Either::Right((None, its_own)) => its_own.await,
+            Either::Right((Ok(Some(offer)), _)) => Ok(offer),
+            Either::Right((theirs, its_own)) => match its_own.await {
+                Err(refusal) if is_not_ready(&refusal) => theirs?.ok_or(refusal),
+                its_own => its_own,
+            },
         }
     }
 
     /// The best of the witnesses' offers, if they bear each other out. A Wade server's is better than a plain one's.
+    /// It fails only if a witness asks us to wait, since that is no refusal and is worth another try.
     async fn follow(
         &self,
         wish: &MembershipRequest,
         referral: &Referral,
-    ) -> Option<(OwnedServerName, Offer)> {
+    ) -> Result<Option<(OwnedServerName, Offer)>> {
         let others = referral.all().filter(|&it| *it != self.identity.server_name);
         let hear = async |witness: &OwnedServerName| {
             let is_silent = referral.silent.contains(witness);
@@ -82,14 +86,20 @@ impl Remote {
             Ok(self.word_of(witness, wish, timeout).await?.map(|offer| (witness.clone(), offer)))
         };
         let words: Result<_> = future::try_join_all(others.map(hear)).await;
-        let words = words.inspect_err(|why| tracing::info!("a referral is not followed: {why}"));
-        let mut offers = Vec::from_iter(words.ok()?.into_iter().flatten());
+        let mut offers = match words {
+            Ok(words) => Vec::from_iter(words.into_iter().flatten()),
+            Err(busy) if busy.status() == Some(StatusCode::TOO_MANY_REQUESTS) => return Err(busy),
+            Err(why) => {
+                tracing::info!("a referral is not followed: {why}");
+                return Ok(None);
+            }
+        };
         offers.retain(|(server, _)| referral.residents().any(|it| it == server));
         let agrees = |witness: &OwnedServerName| offers.iter().any(|(server, _)| server == witness);
         if referral.count(agrees) < TO_CONFIRM && !referral.residents().all(agrees) {
-            return None;
+            return Ok(None);
         }
-        offers.into_iter().min_by_key(|(_, offer)| offer.key_hints.is_none())
+        Ok(offers.into_iter().min_by_key(|(_, offer)| offer.key_hints.is_none()))
     }
 
     /// `None` if `witness` has no say, because it is out of reach or cannot serve the room either.

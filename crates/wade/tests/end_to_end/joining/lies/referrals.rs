@@ -41,6 +41,22 @@ async fn a_user_joins_by_way_of_a_newcomer_that_awaits_its_witnesses_in_a_small_
 }
 
 #[tokio::test]
+async fn a_witness_that_asks_a_referred_join_to_wait_has_not_refused_it() {
+    let (scene, outside, _) = awaiting_a_plain_witness(200).await;
+    let Scene { witness, newcomer, room, .. } = &scene;
+    let (gus, is_busy) = (outside.user("gus").await, std::sync::atomic::AtomicBool::new(true));
+    witness.answer_some(move |request| {
+        let is_first = request.contains("/make_join/")
+            && request.contains("gus")
+            && is_busy.swap(false, std::sync::atomic::Ordering::Relaxed);
+        is_first.then_some((429, r#"{"errcode":"M_LIMIT_EXCEEDED","retry_after_ms":100}"#))
+    });
+
+    gus.try_join(room, newcomer.name()).await.refused(429, "M_LIMIT_EXCEEDED");
+    gus.try_join(room, newcomer.name()).await.ok();
+}
+
+#[tokio::test]
 async fn a_referral_lets_in_no_user_whose_ban_the_resident_hid_though_it_offers_a_template() {
     let (scene, outside, eve) = awaiting_a_plain_witness(200).await;
     let Scene { world, hub, liar, witness, newcomer, room, .. } = &scene;
