@@ -25,7 +25,10 @@ pub(crate) fn is_block(setting: Option<&RawValue>) -> bool {
 
 /// This blocks.
 pub fn check_takes_invites(store: &Store, user: &UserId) -> wade_http::Result<()> {
-    if blocks_invites(store, user)? {
+    if store.account(user)?.is_some_and(|it| it.is_deactivated) {
+        // Nobody could ever answer it.
+        return Err(MatrixError::forbidden(format!("{user} is deactivated")));
+    } else if blocks_invites(store, user)? {
         let why = format!("{user} takes no invites");
         return Err(MatrixError::new(StatusCode::FORBIDDEN, "M_INVITE_BLOCKED", why));
     }

@@ -154,3 +154,17 @@ async fn an_invite_that_keeps_coming_back_is_held_to_the_rate_and_is_not_lost() 
     home.crash_and_restart().await;
     assert_eq!(invites(&ada).await, [room]);
 }
+
+#[tokio::test]
+async fn a_deactivated_user_cannot_be_invited_from_here_or_elsewhere() {
+    let world = World::new();
+    let (home, away) = tokio::join!(world.wade(), world.wade());
+    let (gone, ada, bob) = tokio::join!(home.user("gone"), home.user("ada"), away.user("bob"));
+    let close = format!("/_synapse/admin/v1/deactivate/{}", gone.id);
+    home.client().with_token(&home.operator_token()).post(&close, json!({})).await.ok();
+
+    for inviter in [ada, bob] {
+        let room = inviter.create_public_room().await;
+        inviter.act(&room, "invite", &gone).await.refused(403, "M_FORBIDDEN");
+    }
+}
