@@ -1,7 +1,7 @@
 //! Lending the power that one of our users has in a room.
 
 use ruma::{
-    OwnedUserId,
+    Int, OwnedUserId,
     events::{StateEventType, TimelineEventType, room::power_levels::UserPowerLevel},
 };
 use serde::Deserialize;
@@ -80,9 +80,15 @@ fn promotion(view: &View, user: OwnedUserId) -> Result<(Option<Draft>, Option<Dr
     let strongest = strongest.filter(|(_, user)| powers.moderators(view.version()).contains(user));
     let (power, sender) = strongest
         .ok_or_else(|| MatrixError::forbidden("No user of this server has power in that room"))?;
+    let content = powers.in_slot(slots[1]).and_then(|it| it.content_as::<Value>());
     let level = match power {
         UserPowerLevel::Int(level) => level,
-        _ => ADMINS_LEVEL.into(),
+        // A creator's power cannot be given, so they give enough for all that the room has a level for.
+        _ => {
+            let needed = content.iter().filter_map(|it| it["events"].as_object()).flatten();
+            let needed = needed.filter_map(|(_, level)| level.as_i64()?.try_into().ok());
+            needed.fold(ADMINS_LEVEL.into(), Int::max)
+        }
     };
 
     let is_in =
@@ -91,7 +97,6 @@ fn promotion(view: &View, user: OwnedUserId) -> Result<(Option<Draft>, Option<Dr
     if powers.power_of(view.version(), &user) >= level {
         return Ok((None, invite));
     }
-    let content = powers.in_slot(slots[1]).and_then(|it| it.content_as::<Value>());
     let mut content = content
         .filter(|it| it.get("users").is_none_or(Value::is_object))
         .ok_or_else(|| MatrixError::forbidden("That room has no power levels to change"))?;

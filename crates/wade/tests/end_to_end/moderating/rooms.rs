@@ -340,3 +340,15 @@ async fn an_admin_joins_a_user_to_a_room_only_where_its_rules_or_the_admins_invi
     let has = [&far, &hers, &eves].map(|room| joined["joined_rooms"].to_string().contains(room));
     assert_eq!(has, [true, true, false]);
 }
+
+#[tokio::test]
+async fn the_admin_whom_a_creator_makes_can_upgrade_the_room() {
+    let server = World::new().wade().await;
+    let (founder, heir) = (server.user("founder").await, server.user("heir").await);
+    let room = founder.create_public_room().await;
+    heir.join(&room, server.name()).await;
+
+    wade(&server, &format!("rooms make-admin {room} heir")).await;
+
+    heir.post(&format!("/rooms/{room}/upgrade"), json!({ "new_version": "12" })).await.ok();
+}

@@ -1,0 +1,13 @@
+# `make-admin` gave too little to upgrade a room
+
+**Found by** a tester.
+
+**How it showed.** In a room of version 12 the new admin got level 100, and a tombstone takes 150.
+
+**The cause.** A creator's power is no number, and 100 stood in for it.
+
+**The fix.** A creator gives the highest level that any kind of event needs, and 100 at least.
+
+**The test.** `the_admin_whom_a_creator_makes_can_upgrade_the_room`.
+
+**Cost.** None.
