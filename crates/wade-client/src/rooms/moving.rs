@@ -95,7 +95,7 @@ impl Moving {
         self.under_way.lock().remove(&upgrade.tombstone);
     }
 
-    /// Whoever has been `refused` is tried again only if they are invited.
+    /// Of those who have been `refused`, each look tries one and the invited. If one gets in, the room has opened.
     async fn move_all(
         &self,
         old: &Room,
@@ -105,6 +105,7 @@ impl Moving {
         let (mut users, members) = old.read(ours_among_members).await?;
         // One user's failure must not always end the turns of the others.
         users.shuffle(&mut rand::rng());
+        users.iter().any(|user| refused.remove(user));
         let pause = TIME_FOR_A_MEMBER * members / users.len().max(1) as u32;
         let mut is_genuine = self.is_genuine(upgrade).await?;
         for user in users {
@@ -113,17 +114,22 @@ impl Moving {
             } else if self.is_to_follow(upgrade, &user, refused.contains(&user)).await?
                 && upgrade.stands(old).await?
             {
-                match self.join(upgrade, &user).await {
+                let has_joined = match self.join(upgrade, &user).await {
                     Err(error) if error.status() == StatusCode::FORBIDDEN => {
                         tracing::info!(room = %upgrade.new, %user, "they cannot follow: {error}");
                         refused.insert(user.clone());
+                        false
                     }
-                    outcome => outcome?,
-                }
+                    outcome => outcome.map(|()| true)?,
+                };
                 is_genuine = self.is_genuine(upgrade).await?;
                 if is_genuine == Some(false) {
                     tracing::warn!(room = %upgrade.old, "its tombstone names an unrelated room");
                     self.take_back(upgrade, &user).await?;
+                } else if has_joined {
+                    refused.clear();
+                    // The join has done that only if the new room names the old one.
+                    self.successors.carry_from(&user, &upgrade.old, &upgrade.new).await?;
                 }
                 sleep(pause).await;
             }
@@ -163,7 +169,8 @@ impl Moving {
             let is_due = membership(&new)?.map_or(!was_refused, |it| it == Membership::Invite);
             Ok(is_due
                 && membership(&old)? == Some(Membership::Join)
-                && store.is_suspended(&owner)? == Some(false))
+                && store.is_suspended(&owner)? == Some(false)
+                && !store.is_locked(&owner)?)
         });
         Ok(is_free.await? && self.followed.check(user, 1).is_ok())
     }

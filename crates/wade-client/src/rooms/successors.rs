@@ -148,17 +148,7 @@ impl Successors {
             let Some(old) = self.replaced_by(new, user).await? else {
                 return self.save(|batch| batch.remove_owed_settings(user, new)).await;
             };
-            let tags = self.carry_tags(user, &old, new).await;
-            let direct = self.carry_direct(user, &old, new).await;
-            for outcome in [self.carry_push_rules(user, &old, new).await, tags, direct] {
-                match outcome {
-                    Err(error) if error.status() == StatusCode::PAYLOAD_TOO_LARGE => {
-                        tracing::info!(room = %new, %user, "a setting stays behind: {error}");
-                    }
-                    outcome => outcome?,
-                }
-            }
-            self.save(|batch| batch.add_carried_settings(user, new)).await
+            self.carry_from(user, &old, new).await
         };
         carried.await.map_err(|error: MatrixError| {
             let why = "The room is joined, but some settings of the old one have not followed";
@@ -168,6 +158,20 @@ impl Successors {
                 format!("{why}: {}", error.message()),
             )
         })
+    }
+
+    pub(super) async fn carry_from(&self, user: &UserId, old: &RoomId, new: &RoomId) -> Result<()> {
+        let tags = self.carry_tags(user, old, new).await;
+        let direct = self.carry_direct(user, old, new).await;
+        for outcome in [self.carry_push_rules(user, old, new).await, tags, direct] {
+            match outcome {
+                Err(error) if error.status() == StatusCode::PAYLOAD_TOO_LARGE => {
+                    tracing::info!(room = %new, %user, "a setting stays behind: {error}");
+                }
+                outcome => outcome?,
+            }
+        }
+        self.save(|batch| batch.add_carried_settings(user, new)).await
     }
 
     /// Any room can claim a predecessor. The claim counts if the user made it, or the old room agrees.

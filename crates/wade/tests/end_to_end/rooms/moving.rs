@@ -148,3 +148,36 @@ async fn nobody_follows_into_a_blocked_room_and_a_private_one_waits_for_the_invi
     arrives(&bob, &private).await;
     assert!(gate.requests().iter().all(|request| !request.contains(&blocked[1..])));
 }
+
+#[tokio::test]
+async fn a_user_follows_with_their_tags_once_a_room_without_a_predecessor_opens_unless_locked() {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated_wade(), world.wade());
+    let ada = hub.user("ada").await;
+    let (old, new) = (ada.create_public_room().await, ada.create_room(json!({})).await);
+    let [bob, cat, dan] = [
+        member(&home, "bob", &old, &hub).await,
+        member(&home, "cat", &old, &hub).await,
+        member(&home, "dan", &old, &hub).await,
+    ];
+    let tags = |room: &str| format!("/user/{}/rooms/{room}/tags", bob.id);
+    bob.put(&format!("{}/m.favourite", tags(&old)), json!({})).await.ok();
+    tokio::join!(agree(&bob, true), agree(&cat, true));
+    let operator = home.client().with_token(&home.operator_token());
+    let lock = format!("/_synapse/admin/v2/users/{}", cat.id);
+    operator.put(&lock, json!({ "locked": true })).await.ok();
+    gate.forbid(&["/make_join/"]);
+    let content = json!({ "body": "This way", "replacement_room": new });
+    ada.set_state(&old, "m.room.tombstone", content).await;
+    home.logs("they cannot follow").await;
+
+    ada.set_state(&new, "m.room.join_rules", json!({ "join_rule": "public" })).await;
+    gate.forbid(&[]);
+
+    arrives(&bob, &new).await;
+    let has_tag = async || bob.get(&tags(&new)).await.ok()["tags"].get("m.favourite").map(drop);
+    eventually("the tag follows", has_tag).await;
+    agree(&dan, true).await;
+    arrives(&dan, &new).await;
+    dan.content(&new, &format!("m.room.member/{}", cat.id)).await.refused(404, "M_NOT_FOUND");
+}
