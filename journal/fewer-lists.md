@@ -29,6 +29,8 @@ The results are given to the room as that witness's word, and are cross-checked 
 - The state that we already have at the join's parent must come out again, or nothing is used.
 - `a_state_that_follows_from_a_cut_is_the_one_that_a_peer_would_list` compares them with ruma's on random graphs.
 
+The join's parents are fetched one by one, so the walk and its lists are [kept until all have come](bugs/a-late-parent-of-the-join-cost-a-whole-list.md).
+
 ## The download
 
 An event can be stored once its auth events are, and [we had taken that to rule out streaming](the-resync.md#a-plain-peer-can-only-give-state-bc538c3). But most events cite only what came with the join, and their sender's last.

@@ -77,6 +77,15 @@ struct Snapshot {
     plan: Option<Arc<Plan>>,
 }
 
+/// What a server is given that asks for a manifest.
+pub enum Offer {
+    Manifest(Manifest),
+    /// The room is small, the state is far from its present one, or the asker was removed and may have no chunk.
+    List,
+    /// Its users left during the resync. The whole state would fill its link, for nobody's sake.
+    Nothing,
+}
+
 impl Snapshots {
     /// Chunks are kept in `folder`, in files without a name.
     pub fn new(identity: Arc<Identity>, folder: &Path, largest_small: u32) -> Self {
@@ -94,28 +103,33 @@ impl Snapshots {
     }
 
     /// Whether `state` is too large to be passed on in any other way between Wade servers.
-    pub fn is_large(&self, view: &View, state: FullState) -> Result<bool> {
+    fn is_large(&self, view: &View, state: FullState) -> Result<bool> {
         Ok(state.member_counts(view)?.entries > self.0.largest_small
             || view.has_much_other_state(state.state())?)
     }
 
-    /// `None` if the room is small, or `state` is far from its present one.
-    pub async fn manifest(
+    /// It is all decided in one view, since the asker's users may leave or come back at any moment.
+    pub async fn offer(
         &self,
         room: &Room,
         state: FullState,
         asker: OwnedServerName,
-    ) -> Result<Option<Manifest>> {
+    ) -> Result<Offer> {
         self.0.packer.yield_anew();
         let turn = self.0.desk.clone().lock_owned().await;
         let (this, of) = (self.clone(), room.clone());
         room.read(move |view| {
             let _turn = turn;
             if !this.is_large(view, state)? {
-                return Ok(None);
+                return Ok(Offer::List);
+            } else if view.has_left_by_itself(&asker)? {
+                return Ok(Offer::Nothing);
+            } else if !view.is_open_to(&asker)? {
+                return Ok(Offer::List);
             }
             let plan = this.present_plan(&of, view)?;
-            Ok(plan.manifest(view, state, asker, this.0.identity.key_id())?)
+            let manifest = plan.manifest(view, state, asker, this.0.identity.key_id())?;
+            Ok(manifest.map_or(Offer::List, Offer::Manifest))
         })
         .await
     }

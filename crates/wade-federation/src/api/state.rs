@@ -16,7 +16,10 @@ use wade_protocol::{
     digest::{Difference, MAX_CHANGES},
     states::{self, SharedState},
 };
-use wade_resync::{snapshot::Snapshots, state_digest::difference_since};
+use wade_resync::{
+    snapshot::{Offer, Snapshots},
+    state_digest::difference_since,
+};
 use wade_rooms::{Error, Rooms, StateAccess, View};
 
 use super::{
@@ -52,7 +55,7 @@ pub(crate) async fn state_ids(
 ) -> wade_http::Result<JsonStream> {
     let (access, state) = state_for(&rooms, &request.room_id, &origin, request.event_id).await?;
     let view = access.view().clone();
-    // The short cuts lead to events and chunks that a removed server may not have.
+    // The short cut leads to events that a removed server may not have.
     let is_member = view.status().destinations.contains(&origin);
     if let Some(landmark) = landmark.filter(|_| is_member) {
         let diff = move |view: &View, _: &_| Ok(difference_since(view, &landmark, state)?);
@@ -62,24 +65,16 @@ pub(crate) async fn state_ids(
             return Ok(streams.turn(&request.room_id, &origin, Length::Modest).await.answer(write));
         }
     }
-    if let Some(room) = rooms.get(&request.room_id).filter(|_| wants_manifest && !is_member) {
-        // Its users left during the resync. The whole state would fill its link, for nobody's sake.
-        let (snapshots, origin) = (snapshots.clone(), origin.clone());
-        let is_of_no_use = move |view: &View| -> wade_http::Result<_> {
-            Ok(view.has_left_by_itself(&origin)?
-                && snapshots.is_large(view, state).map_err(MatrixError::internal)?)
-        };
-        if room.read(is_of_no_use).await? {
-            return Err(not_a_member().into());
-        }
-    }
-    if let Some(room) = rooms.get(&request.room_id).filter(|_| wants_manifest && is_member) {
-        let manifest = snapshots.manifest(&room, state, origin.clone()).await;
-        if let Some(manifest) = manifest.map_err(MatrixError::internal)? {
-            let write = move |out: &mut dyn Write| Ok(serde_json::to_writer(out, &manifest)?);
-            let answer =
-                streams.turn(&request.room_id, &origin, Length::Modest).await.answer(write);
-            return Ok(answer.between(r#"{"org.riverbendcommons.checkpoint":"#, "}"));
+    if let Some(room) = rooms.get(&request.room_id).filter(|_| wants_manifest) {
+        match snapshots.offer(&room, state, origin.clone()).await.map_err(MatrixError::internal)? {
+            Offer::Manifest(manifest) => {
+                let write = move |out: &mut dyn Write| Ok(serde_json::to_writer(out, &manifest)?);
+                let answer =
+                    streams.turn(&request.room_id, &origin, Length::Modest).await.answer(write);
+                return Ok(answer.between(r#"{"org.riverbendcommons.checkpoint":"#, "}"));
+            }
+            Offer::Nothing => return Err(not_a_member().into()),
+            Offer::List => {}
         }
     }
     let write = move |out: &mut dyn Write| {

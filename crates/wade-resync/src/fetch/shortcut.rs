@@ -3,7 +3,12 @@
 //! A list of a huge state weighs as much as twenty thousand events. So we read the history behind the boundary
 //! until it grows narrow, ask for the states there, and work out the others from those.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ruma::OwnedEventId;
@@ -47,6 +52,21 @@ struct Walk {
     pages: usize,
     /// The least width so far, and after how many pages it was reached.
     narrowest: Option<(usize, usize)>,
+    /// The states that the teller has listed at the cuts so far.
+    listed: Listed,
+    /// The events that those were meant for.
+    tried: HashSet<OwnedEventId>,
+}
+
+type Listed = HashMap<EventHash, FullState>;
+
+/// What is known of the states before the join's parents.
+struct AtJoin {
+    told: Vec<(OwnedEventId, FullState)>,
+    /// How many entries those have.
+    entries: usize,
+    /// The parents that have no state yet, whether or not they have come.
+    open: Vec<OwnedEventId>,
 }
 
 /// The right to take the shortcut. Other requests wait for it, since it may answer them too.
@@ -86,7 +106,8 @@ impl Turn<'_> {
     }
 
     /// The word of a witness on the states before as many of `events` as it can be had for in this way. That is
-    /// tried once, and what it leaves open must be asked for.
+    /// tried once for each, and what it leaves open must be asked for. The walk and its lists are kept for the
+    /// join's other parents, since those are fetched one by one and may come at any time.
     pub(super) async fn states_before(
         &mut self,
         events: Vec<OwnedEventId>,
@@ -95,16 +116,24 @@ impl Turn<'_> {
         timeout: Duration,
     ) -> Result<Vec<(OwnedEventId, FullState)>> {
         let (room, Some(walk)) = (&peer.room, &mut *self.0) else { return Ok(Vec::new()) };
-        let (entries, told) = room.read(told_at_join).await?;
-        if !is_worth_it(entries, events.len()) || !peer.is_witness().await? {
+        let AtJoin { told, entries, open } = room.read(AtJoin::read).await?;
+        let to_come = open.iter().filter(|&it| !events.contains(it) && !walk.tried.contains(it));
+        let to_come = to_come.count();
+        let is_worth_it = match walk.tried.is_empty() {
+            true => is_worth_it(entries, events.len() + to_come),
+            false => events.iter().any(|it| open.contains(it) && !walk.tried.contains(it)),
+        };
+        if events.is_empty() || !is_worth_it || !peer.is_witness().await? {
             return Ok(Vec::new());
         }
         let controls = told.iter().map(|(event, _)| event.clone());
         walk.begin_at(peer, events.iter().cloned().chain(controls).collect()).await?;
         time::timeout(TIME_TO_WALK, walk.go_on(peer, entries)).await.ok();
-        let Some(Walk { skeleton, pages, .. }) = self.0.take() else { return Ok(Vec::new()) };
-        tracing::info!(room = %room.id(), pages, "read the history behind the boundary");
-        let mut states = follow_cuts(skeleton, events.len(), peer, precedent, timeout).await?;
+        let Some(mut walk) = self.0.take() else { return Ok(Vec::new()) };
+        tracing::info!(room = %room.id(), pages = walk.pages, "read the history behind the boundary");
+        // A cut that saves nothing now will save the lists of those to come.
+        let most = events.len() + usize::from(to_come > 0);
+        let mut states = walk.follow_cuts(most, peer, precedent, timeout).await?;
         for (event, theirs) in told {
             let Some(&ours) = states.get(&event) else { continue };
             let is_same = move |view: &View| -> Result<_> {
@@ -115,73 +144,28 @@ impl Turn<'_> {
                 return Ok(Vec::new());
             }
         }
+        if to_come > 0 {
+            walk.tried.extend(events.iter().cloned());
+            *self.0 = Some(Walk { teller: Some(peer.clone()), narrowest: None, ..walk });
+        }
         Ok(events.into_iter().filter_map(|event| states.remove_entry(&event)).collect())
     }
 }
 
-/// The states that have been supplied before the join's parents, and how many entries they have.
-fn told_at_join(view: &View) -> Result<(usize, Vec<(OwnedEventId, FullState)>)> {
-    let (mut entries, mut told) = (0, Vec::new());
-    for parent in view.status().resync.iter().flat_map(|it| &it.join_parents) {
-        let meta = view.find(parent)?.map(|it| view.meta(it.index)).transpose()?;
-        if let Some(state) = meta.and_then(|it| it.supplied()) {
-            entries = state.state().tally(view, Prefix::ALL)?.entries as usize;
-            told.push((parent.clone(), state));
-        }
-    }
-    Ok((entries, told))
-}
-
-/// The states before the tops of `skeleton`, as far as they can be had for fewer than `most` lists.
-async fn follow_cuts(
-    mut skeleton: Skeleton,
-    most: usize,
-    peer: &PeerClient,
-    precedent: &Precedent,
-    timeout: Duration,
-) -> Result<HashMap<OwnedEventId, FullState>> {
-    let (room, mut told, mut states) = (&peer.room, HashMap::new(), HashMap::new());
-    for _ in 0..MAX_CUTS {
-        let (mut cut, lacking);
-        (skeleton, cut, lacking) = room.read(move |view| find_cut(view, skeleton)).await?;
-        if !lacking.is_empty() {
-            let some = lacking.iter().take(MAX_FETCHED).map(EventHash::event_id).collect();
-            peer.hold(peer.fetch(some).await?).await?;
-            let avoid_the_rest = move |view: &View| {
-                skeleton.stop_at(&view.not_held(&StateIds::Whole(lacking.into_iter().collect()))?);
-                find_cut(view, skeleton)
-            };
-            (skeleton, cut, _) = room.read(avoid_the_rest).await?;
-        }
-        cut.retain(|event| !told.contains_key(event));
-        if told.len() + cut.len() + states.len() >= most {
-            break;
-        }
-        let learn = |event: EventHash| async move {
-            let ids = peer.whole_list(&event.event_id(), timeout).await?;
-            let state = peer.learn_listed_state(&event.event_id(), ids, precedent, timeout).await?;
-            Ok::<_, Failure>((event, state.map_err(|why| Failure::bad_answer(&peer.server, why))?))
-        };
-        let lists = stream::iter(cut).map(learn).buffer_unordered(AT_ONCE);
-        told.extend(lists.try_collect::<Vec<_>>().await?);
-        let derive = move |view: &View| {
-            view.states_from_cut(&skeleton, &told).map(|it| (it, skeleton, told))
-        };
-        let found;
-        (found, skeleton, told) = room.read(derive).await?;
-        for (ids, tops) in found.states {
-            if let Ok(state) = room.assemble(ids).await? {
-                states.extend(tops.iter().map(|top| (top.event_id(), state)));
+impl AtJoin {
+    fn read(view: &View) -> Result<Self> {
+        let (mut entries, mut told, mut open) = (0, Vec::new(), Vec::new());
+        for parent in view.status().resync.iter().flat_map(|it| &it.join_parents) {
+            let meta = view.find(parent)?.map(|it| view.meta(it.index)).transpose()?;
+            if let Some(state) = meta.and_then(|it| it.supplied()) {
+                entries = state.state().tally(view, Prefix::ALL)?.entries as usize;
+                told.push((parent.clone(), state));
+            } else if meta.and_then(|it| it.state_before()?.full()).is_none() {
+                open.push(parent.clone());
             }
         }
-        let (lists, obstacles) = (told.len(), found.obstacles.len());
-        tracing::info!(room = %room.id(), states = states.len(), lists, obstacles, "worked out states from a few lists");
-        if obstacles == 0 {
-            break;
-        }
-        skeleton.stop_at(&found.obstacles);
+        Ok(Self { told, entries, open })
     }
-    Ok(states)
 }
 
 /// With the changes of state after that cut which the room lacks.
@@ -194,6 +178,65 @@ fn find_cut(view: &View, skeleton: Skeleton) -> Result<(Skeleton, Vec<EventHash>
 }
 
 impl Walk {
+    /// The states before its tops, as far as they can be had for fewer than `most` more lists.
+    async fn follow_cuts(
+        &mut self,
+        most: usize,
+        peer: &PeerClient,
+        precedent: &Precedent,
+        timeout: Duration,
+    ) -> Result<HashMap<OwnedEventId, FullState>> {
+        let (mut skeleton, mut told) = (mem::take(&mut self.skeleton), mem::take(&mut self.listed));
+        let (room, most, mut states) = (&peer.room, most + told.len(), HashMap::new());
+        for _ in 0..MAX_CUTS {
+            let (mut cut, lacking);
+            (skeleton, cut, lacking) = room.read(move |view| find_cut(view, skeleton)).await?;
+            if !lacking.is_empty() {
+                let some = lacking.iter().take(MAX_FETCHED).map(EventHash::event_id).collect();
+                peer.hold(peer.fetch(some).await?).await?;
+                let avoid_the_rest = move |view: &View| {
+                    skeleton
+                        .stop_at(&view.not_held(&StateIds::Whole(lacking.into_iter().collect()))?);
+                    find_cut(view, skeleton)
+                };
+                (skeleton, cut, _) = room.read(avoid_the_rest).await?;
+            }
+            cut.retain(|event| !told.contains_key(event));
+            if told.len() + cut.len() + states.len() >= most {
+                break;
+            }
+            let learn = |event: EventHash| async move {
+                let ids = peer.whole_list(&event.event_id(), timeout).await?;
+                let state =
+                    peer.learn_listed_state(&event.event_id(), ids, precedent, timeout).await?;
+                Ok::<_, Failure>((
+                    event,
+                    state.map_err(|why| Failure::bad_answer(&peer.server, why))?,
+                ))
+            };
+            let lists = stream::iter(cut).map(learn).buffer_unordered(AT_ONCE);
+            told.extend(lists.try_collect::<Vec<_>>().await?);
+            let derive = move |view: &View| {
+                view.states_from_cut(&skeleton, &told).map(|it| (it, skeleton, told))
+            };
+            let found;
+            (found, skeleton, told) = room.read(derive).await?;
+            for (ids, tops) in found.states {
+                if let Ok(state) = room.assemble(ids).await? {
+                    states.extend(tops.iter().map(|top| (top.event_id(), state)));
+                }
+            }
+            let (lists, obstacles) = (told.len(), found.obstacles.len());
+            tracing::info!(room = %room.id(), states = states.len(), lists, obstacles, "worked out states from a few lists");
+            if obstacles == 0 {
+                break;
+            }
+            skeleton.stop_at(&found.obstacles);
+        }
+        (self.skeleton, self.listed) = (skeleton, told);
+        Ok(states)
+    }
+
     async fn begin_at(&mut self, peer: &PeerClient, tops: Vec<OwnedEventId>) -> Result<()> {
         let find = move |view: &View| -> wade_rooms::Result<Vec<_>> {
             tops.iter().map(|id| view.find(id)).collect()

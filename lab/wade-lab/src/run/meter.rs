@@ -145,12 +145,15 @@ impl Overhead {
     pub(super) fn end(self, lab: &Lab) -> String {
         let (own, links) = (wade_lab_faults::Usage::own(), lab.network.usage());
         let cores = |cpu: Duration| cpu.div_duration_f64(self.began.elapsed());
+        let ticks = Ticks::read().since(self.ticks);
         format!(
-            "Machine {} was {}% busy under load. Stand-ins and clients took {:.2} cores and {} MiB, \
+            "Machine {} was {}% busy under load, and its host took {}% of its time. \
+             Stand-ins and clients took {:.2} cores and {} MiB, \
              and the links {:.2} cores and {} MiB. {} connections came from no server's address and \
              went unmodelled.",
             lab.machine,
-            Ticks::read().percent_busy_since(self.ticks),
+            ticks.percent_busy(),
+            ticks.percent_stolen(),
             cores(own.cpu - self.own),
             own.peak_rss_bytes >> 20,
             cores(links.cpu - self.links),
@@ -164,20 +167,44 @@ impl Overhead {
 #[derive(Clone, Copy, Default)]
 struct Ticks {
     idle: u64,
+    /// While the host of a virtual machine ran something else, though a core had work.
+    stolen: u64,
     all: u64,
 }
 
 impl Ticks {
     fn read() -> Self {
-        let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
-        // The fourth and fifth are idle and waiting for I/O. Those after the eighth repeat others.
-        let fields = stat.split_whitespace().skip(1).take(8);
-        let ticks: Vec<u64> = fields.filter_map(|field| field.parse().ok()).collect();
-        Self { idle: ticks.iter().skip(3).take(2).sum(), all: ticks.iter().sum() }
+        Self::parse(&fs::read_to_string("/proc/stat").unwrap_or_default())
     }
 
-    fn percent_busy_since(self, earlier: Self) -> u64 {
-        let idle = 100 * self.idle.saturating_sub(earlier.idle);
-        100u64.saturating_sub(idle / (self.all - earlier.all).max(1))
+    fn parse(stat: &str) -> Self {
+        // Those after the eighth repeat others.
+        let fields = stat.split_whitespace().skip(1).take(8);
+        let ticks: Vec<u64> = fields.filter_map(|field| field.parse().ok()).collect();
+        let [_, _, _, idle, io_wait, _, _, stolen] = ticks[..] else { return Self::default() };
+        Self { idle: idle + io_wait, stolen, all: ticks.iter().sum() }
     }
+
+    fn since(self, earlier: Self) -> Self {
+        Self {
+            idle: self.idle.saturating_sub(earlier.idle),
+            stolen: self.stolen.saturating_sub(earlier.stolen),
+            all: self.all.saturating_sub(earlier.all),
+        }
+    }
+
+    fn percent_busy(self) -> u64 {
+        100 * self.all.saturating_sub(self.idle + self.stolen) / self.all.max(1)
+    }
+
+    fn percent_stolen(self) -> u64 {
+        100 * self.stolen / self.all.max(1)
+    }
+}
+
+#[test]
+fn the_time_that_the_host_takes_is_told_apart_from_the_machines_own_work() {
+    let before = Ticks::parse("cpu  10 10 10 10 10 10 10 10 0 0\ncpu0 1 1 1 1 1 1 1 1 0 0");
+    let ticks = Ticks::parse("cpu  50 10 27 14 12 10 10 47 40 0").since(before);
+    assert_eq!((ticks.percent_busy(), ticks.percent_stolen()), (57, 37));
 }

@@ -7,6 +7,10 @@ use super::{Answer, Client, escape, in_time, texts};
 
 pub(crate) const PASSWORD: &str = "correct horse";
 
+/// How many events of each room a sync asks for, and how many if those may not have been all.
+const TIMELINE: usize = 100;
+const WHOLE_TIMELINE: usize = 10_000;
+
 /// A logged-in user. What has no method here is a plain request: `ada.get("/joined_rooms")`.
 #[derive(Clone, Debug)]
 pub(crate) struct User {
@@ -116,7 +120,7 @@ impl User {
 
     /// Goes on syncing from the token `since`.
     pub(crate) fn following(&self, since: String) -> Following<'_> {
-        Following { user: self, since }
+        Following { user: self, since: Some(since) }
     }
 
     /// Sets the state of `event_type` under the empty key, and returns the event's ID.
@@ -165,7 +169,12 @@ impl User {
 
     /// One sync with lazy loading, which shows rooms in partial state. With `since`, it waits.
     pub(crate) async fn sync(&self, since: Option<&str>) -> Value {
-        let room = json!({ "state": { "lazy_load_members": true }, "timeline": { "limit": 100 } });
+        self.sync_up_to(TIMELINE, since).await
+    }
+
+    async fn sync_up_to(&self, limit: usize, since: Option<&str>) -> Value {
+        let room =
+            json!({ "state": { "lazy_load_members": true }, "timeline": { "limit": limit } });
         let filter = escape(&json!({ "room": room }).to_string());
         let since = since.map(|since| format!("&since={}&timeout=10000", escape(since)));
         self.get(&format!("/sync?filter={filter}{}", since.unwrap_or_default())).await.ok()
@@ -175,18 +184,30 @@ impl User {
     pub(crate) async fn sync_until<T>(
         &self,
         what: &str,
+        find: impl FnMut(&Value) -> Option<T>,
+    ) -> T {
+        in_time(what, self.search_syncs(&mut None, find)).await
+    }
+
+    /// Moves `since` on. A sync with a full timeline is asked for again at length, since what is
+    /// sought may have come just before a burst of other events.
+    async fn search_syncs<T>(
+        &self,
+        since: &mut Option<String>,
         mut find: impl FnMut(&Value) -> Option<T>,
     ) -> T {
-        let syncing = async {
-            let mut sync = self.sync(None).await;
-            loop {
-                if let Some(found) = find(&sync) {
-                    return found;
-                }
-                sync = self.sync(sync["next_batch"].as_str()).await;
+        loop {
+            let mut sync = self.sync(since.as_deref()).await;
+            let mut found = find(&sync);
+            if found.is_none() && has_a_full_timeline(&sync) {
+                sync = self.sync_up_to(WHOLE_TIMELINE, since.as_deref()).await;
+                found = find(&sync);
             }
-        };
-        in_time(what, syncing).await
+            *since = Some(sync["next_batch"].as_str().unwrap().to_owned());
+            if let Some(found) = found {
+                return found;
+            }
+        }
     }
 
     /// Waits for an event to show in a joined room's timeline, and returns it.
@@ -199,20 +220,30 @@ impl User {
     }
 }
 
+/// A timeline leaves out state events that have lost, so one that is cut may have fewer than were asked for.
+fn has_a_full_timeline(sync: &Value) -> bool {
+    let sections = ["join", "leave"].iter().filter_map(|name| sync["rooms"][name].as_object());
+    sections.flatten().map(|(_, room)| &room["timeline"]).any(|timeline| {
+        let events = timeline["events"].as_array().map_or(0, Vec::len);
+        timeline["limited"] == true && events > TIMELINE / 2
+    })
+}
+
 /// A series of syncs, each from where the last one ended.
 pub(crate) struct Following<'u> {
     user: &'u User,
-    since: String,
+    since: Option<String>,
 }
 
 impl Following<'_> {
     pub(crate) async fn next(&mut self) -> Value {
-        let sync = self.user.sync(Some(&self.since)).await;
-        self.since = sync["next_batch"].as_str().unwrap().to_owned();
+        let sync = self.user.sync(self.since.as_deref()).await;
+        self.since = Some(sync["next_batch"].as_str().unwrap().to_owned());
         sync
     }
 
     pub(crate) async fn until(&mut self, is_it: impl Fn(&Value) -> bool) {
-        in_time("a sync has what is expected", async { while !is_it(&self.next().await) {} }).await
+        let search = self.user.search_syncs(&mut self.since, |sync| is_it(sync).then_some(()));
+        in_time("a sync has what is expected", search).await
     }
 }

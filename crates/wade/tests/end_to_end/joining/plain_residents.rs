@@ -5,7 +5,7 @@ use serde_json::json;
 use wade_graph::Verified;
 
 use super::{Pen, converge, pdu, public_room, push};
-use crate::harness::{Gate, Puppet, Speaks, User, World};
+use crate::harness::{Gate, Puppet, Speaks, User, World, eventually};
 
 const BRANCHES: usize = 8;
 
@@ -26,8 +26,9 @@ pub(crate) async fn branches(pen: Pen<'_>, member: &User, fork: &str) -> Vec<Ver
     [renaming, renamed].into_iter().chain(others).collect()
 }
 
-/// Bob joins on such branches. Gives for how many lists the hub was asked.
-async fn lists_for_a_join_on_many_branches(meddle: impl Fn(&Gate, &str)) -> usize {
+/// Bob joins on such branches. So many of their heads come `late`, once the first state is known and
+/// more is asked for. Gives for how many lists the hub was asked.
+async fn lists_for_a_join_on_many_branches(late: usize, meddle: impl Fn(&Gate, &str)) -> usize {
     let world = World::new();
     let ((hub, gate), newcomer, puppet) =
         tokio::join!(world.gated(Speaks::PlainMatrix), world.wade(), Puppet::new(&world));
@@ -38,28 +39,38 @@ async fn lists_for_a_join_on_many_branches(meddle: impl Fn(&Gate, &str)) -> usiz
     let events = branches(pen, &ada, &fork).await;
     push(&puppet, &hub, &Vec::from_iter(events.iter().map(pdu))).await.ok();
     meddle(&gate, &fork);
-    gate.hold("/state_ids/");
+    for head in &events[1..=late] {
+        gate.hold(&format!("/event/{}", head.id()));
+    }
 
     bob.join(&room, hub.name()).await;
 
-    // Each is fetched by itself, and one that came after so small a state would need its own list.
-    for head in &events[1..] {
-        newcomer.logs(&format!("added an event to the graph id={}", head.id())).await;
+    let lists = || gate.requests().iter().filter(|it| it.contains("/state_ids/")).count();
+    if late > 0 {
+        eventually("a second list is asked for", async || (lists() > 1).then_some(())).await;
+        gate.release();
     }
-    gate.release();
     converge(&bob, &ada, &room).await;
-    gate.requests().iter().filter(|it| it.contains("/state_ids/")).count()
+    lists()
 }
 
 #[tokio::test]
 async fn two_lists_give_the_states_of_many_branches_from_one_fork() {
-    assert!(lists_for_a_join_on_many_branches(|_, _| {}).await <= 2);
+    assert!(lists_for_a_join_on_many_branches(0, |_, _| {}).await <= 2);
+}
+
+#[tokio::test]
+async fn a_parent_of_the_join_that_comes_late_costs_no_list_of_its_own() {
+    for late in [1, BRANCHES - 2] {
+        let lists = lists_for_a_join_on_many_branches(late, |_, _| {}).await;
+        assert!(lists <= 2, "{lists} lists with {late} late");
+    }
 }
 
 #[tokio::test]
 async fn each_state_is_asked_for_if_the_resident_gives_no_history_or_no_earlier_state() {
-    lists_for_a_join_on_many_branches(|gate, _| gate.forbid(&["/backfill/"])).await;
-    lists_for_a_join_on_many_branches(|gate, fork| gate.forbid(&[&fork[1..]])).await;
+    lists_for_a_join_on_many_branches(0, |gate, _| gate.forbid(&["/backfill/"])).await;
+    lists_for_a_join_on_many_branches(0, |gate, fork| gate.forbid(&[&fork[1..]])).await;
 }
 
 #[tokio::test]

@@ -1,14 +1,15 @@
 //! A large room's members come in chunks, from the resident or from earlier newcomers.
 
-use std::{future::pending, sync::Mutex};
+use std::{cell::Cell, future::pending, sync::Mutex};
 
 use axum::{Router, routing::any};
+use futures_util::future::join_all;
 use serde_json::{Value, json};
 use wade_graph::Identity;
-use wade_protocol::chunk;
+use wade_protocol::{chunk, manifest};
 
-use super::{Pen, converge, has_membership, pdu};
-use crate::harness::{Gate, Puppet, Server, User, World, escape, eventually};
+use super::{Pen, converge, has_membership, pdu, push};
+use crate::harness::{Dialler, Gate, Puppet, Server, User, World, escape, eventually, x_matrix};
 
 const CHUNK: &str = "/org.riverbendcommons.chunk/";
 
@@ -221,6 +222,38 @@ async fn leaving_in_the_middle_of_a_resync_starts_no_download_of_the_whole_state
     converge(&bob, &crowd.ada, &crowd.room).await;
     let is_standard = |line: &String| line.contains("/state") && !line.contains("riverbend");
     assert_eq!(crowd.gate.requests().drain(asked..).find(is_standard), None);
+}
+
+/// Requests follow each other so closely that nearly every join and leave is committed in the middle of one.
+#[tokio::test]
+async fn a_server_that_comes_and_goes_while_it_asks_for_a_manifest_is_not_given_the_whole_list() {
+    let world = World::new();
+    let (crowd, puppet) = tokio::join!(Crowd::new(&world), Puppet::new(&world));
+    let Crowd { hub, ada, room, .. } = &crowd;
+    let (event, user) = (ada.say(room, "Hello").await, puppet.user().to_string());
+    let (at, parameter) = (escape(&event), manifest::PARAMETER);
+    let target = format!("/_matrix/federation/v1/state_ids/{room}?event_id={at}&{parameter}");
+    let signature = x_matrix(&puppet.identity, hub.name(), "GET", &target, None);
+    let (dialler, is_over) = (Dialler::new(&world, hub), Cell::new(false));
+    let ask = async |_| {
+        while !is_over.get() {
+            let mut wire = dialler.dial(0).await.unwrap();
+            wire.send_head("GET", &target, &[&signature, "Connection: close"]).await;
+            assert!(!wire.read_to_end().await.contains("pdu_ids"), "it was given the whole list");
+        }
+    };
+    let come_and_go = async {
+        for _ in 0..20 {
+            let pen = Pen::of(&puppet, hub, ada, room).await;
+            let (content, last) = (json!({ "membership": "leave" }), ada.say(room, "Bye").await);
+            let leave = pen.event("m.room.member", Some(&user), content, &last);
+            push(&puppet, hub, &[pdu(&leave)]).await.ok();
+            ada.sees(room, leave.id().as_str()).await;
+        }
+        is_over.set(true);
+    };
+
+    tokio::join!(join_all((0..4).map(ask)), come_and_go);
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use super::{Pen, pdu, public_room, push, scroll_back, state_ids};
-use crate::harness::{Puppet, Server, World};
+use crate::harness::{Puppet, Server, World, escape, eventually};
 
 #[tokio::test]
 async fn bad_events_change_nothing_and_hold_up_no_good_one() {
@@ -129,4 +129,26 @@ async fn a_server_that_floods_a_room_is_told_to_wait_and_holds_up_nobody_else() 
     let aside = elsewhere.message("Aside", &ada.say(&side_room, "And here?").await);
     push(&flooder, &hub, &[pdu(&aside)]).await.ok();
     ada.sees(&side_room, aside.id().as_str()).await;
+}
+
+/// A flood whose parent is given up is shown all at once, at a time that no test can tell.
+#[tokio::test]
+async fn a_message_is_in_a_long_enough_timeline_though_a_flood_has_followed_it() {
+    let world = World::new();
+    let (hub, flooder) = tokio::join!(world.wade(), Puppet::new(&world));
+    let (ada, room) = public_room(&hub).await;
+    let pen = Pen::of(&flooder, &hub, &ada, &room).await.at_depth(100);
+    let message = ada.say(&room, "Anyone?").await;
+
+    let never_sent = format!("${}", "A".repeat(43));
+    let flood = Vec::from_iter((0..150).map(|n| pen.message(&n.to_string(), &never_sent)));
+    for some in flood.chunks(50) {
+        push(&flooder, &hub, &Vec::from_iter(some.iter().map(pdu))).await.ok();
+    }
+    for orphan in &flood {
+        let is_shown = async || ada.event(&room, &escape(orphan.id().as_str())).await.status == 200;
+        eventually("the flood is shown", async || is_shown().await.then_some(())).await;
+    }
+
+    ada.sees(&room, &message).await;
 }

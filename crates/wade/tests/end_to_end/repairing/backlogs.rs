@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use axum::{Json, Router, extract::State, routing::post};
 use ruma::{MilliSecondsSinceUnixEpoch, UInt, api::federation::event::get_event};
-use serde_json::json;
-use tokio::time::timeout;
+use serde_json::{Value, json};
+use tokio::{sync::watch, time::timeout};
 use wade_graph::Verified;
 use wade_limits::members;
 use wade_protocol::{backfill, heads};
@@ -65,6 +66,23 @@ impl Scene {
 
     async fn used(&self, limit: &str) -> f64 {
         metric(&self.metrics, &format!("wade_limit_used{{limit=\"{limit}\"}}")).await
+    }
+
+    async fn nothing_waits(&self) {
+        let is_over = async || (self.used("member_pending").await == 0.0).then_some(());
+        eventually("nothing waits", is_over).await;
+    }
+
+    /// A refused transaction comes again once its sender's quota is as good as empty.
+    async fn push_again(&self, peer: &Puppet, pdus: &[Value]) {
+        let little = (members::PENDING.each / 10) as f64;
+        let has_room = async || self.used("member_pending").await < little;
+        eventually("little waits", async || has_room().await.then_some(())).await;
+        let answer = push(peer, &self.server, pdus).await.ok();
+        assert!(!answer.to_string().contains("error"), "{answer}");
+        let is_empty = async || (self.used("member_spooled_bytes").await == 0.0).then_some(());
+        eventually("the spool is empty", is_empty).await;
+        self.nothing_waits().await;
     }
 
     async fn shows_in_order(&self, chain: &[Verified]) {
@@ -185,15 +203,16 @@ async fn a_server_that_has_filled_its_share_of_the_spool_is_refused_alone_and_lo
     let withheld = pen.clone().at_depth(20).message("Withheld", &ada.say(room, "Hi").await);
     let (padding, share) = (json!({ "padding": "x".repeat(60_000) }), members::SPOOLED_BYTES.each);
     let (mut last, mut acknowledged) = (withheld.clone(), withheld.clone());
-    let refusal = loop {
+    let (refusal, refused) = loop {
         let next = |_| {
             let pen = pen.clone().at_depth(last.depth().max(1000) + 1);
             last = pen.event("org.example.large", None, padding.clone(), last.id().as_str());
             pdu(&last)
         };
-        let answer = push(greedy, server, &Vec::from_iter((0..50).map(next))).await;
+        let pdus = Vec::from_iter((0..50).map(next));
+        let answer = push(greedy, server, &pdus).await;
         if answer.status != 200 {
-            break answer;
+            break (answer, pdus);
         }
         acknowledged = last.clone();
         assert!(scene.used("member_spooled_bytes").await <= share as f64);
@@ -210,11 +229,47 @@ async fn a_server_that_has_filled_its_share_of_the_spool_is_refused_alone_and_lo
             async || scene.used("member_spooled_bytes").await as usize <= share / 10 * tenths;
         eventually("the spool empties", async || is_below().await.then_some(())).await;
     }
-    eventually("nothing waits", async || (scene.used("member_pending").await == 0.0).then_some(()))
-        .await;
-    for event in [acknowledged, beside] {
+    scene.push_again(greedy, &refused).await;
+    for event in [acknowledged, beside, last] {
         ada.event(room, &escape(event.id().as_str())).await.ok();
     }
+}
+
+/// The last event of a refused transaction is kept as if it had been fetched, so that what it lacks is sought.
+#[tokio::test]
+async fn a_refused_event_that_has_been_shown_waits_only_until_its_transaction_comes_again() {
+    let scene = Scene::new(4096).await;
+    let Scene { world, server, ada, room, .. } = &scene;
+    let may_deny = watch::Sender::new(false);
+    let deny = async |State(may_deny): State<watch::Sender<bool>>| {
+        may_deny.subscribe().wait_for(|&it| it).await.unwrap();
+        Json(json!({ "events": [] }))
+    };
+    let path = "/_matrix/federation/v1/get_missing_events/{room}";
+    let routes = Router::new().route(path, post(deny).with_state(may_deny.clone()));
+    let greedy = &Puppet::serving(world, routes).await;
+    // Near the heads, so that nothing is spooled.
+    let pen = Pen::of(greedy, server, ada, room).await.at_depth(20);
+    let withheld = pen.message("Withheld", &ada.say(room, "Hi").await);
+    let (padding, mut last) = (json!({ "padding": "x".repeat(60_000) }), withheld.clone());
+    let refused = loop {
+        let next = |_| {
+            last = pen.event("org.example.large", None, padding.clone(), last.id().as_str());
+            pdu(&last)
+        };
+        let pdus = Vec::from_iter((0..50).map(next));
+        if push(greedy, server, &pdus).await.status != 200 {
+            break pdus;
+        }
+    };
+    push(greedy, server, &[pdu(&withheld)]).await.ok();
+    scene.nothing_waits().await;
+
+    may_deny.send_replace(true);
+    ada.sees(room, last.id().as_str()).await;
+    assert!(scene.used("member_pending").await > 0.0);
+
+    scene.push_again(greedy, &refused).await;
 }
 
 /// A room whose last event is an hour old, with the pen of the peer that wrote it. That peer is owed nothing.
