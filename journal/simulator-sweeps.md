@@ -455,7 +455,7 @@ The cure seems to be an answer that gives the parents and is never shown. It is 
 
 ## A ban that counts only on its target's server
 
-Seed 95 on 3146b44b broke `saved`: the room counts `@ada:s2` in, and her own server does not. It is not fixed, and is listed in `KNOWN_FAILURES`.
+Seed 95 on 3146b44b broke `saved`: the room counts `@ada:s2` in, and her own server does not. It has since been [mended](bugs/a-ban-counted-only-on-its-targets-server.md), by the last cure below.
 
 - At 37 s the room's creator on s0 bans her. The ban reaches s2 and its parent reaches nobody. At 56 s s0 dies for good.
 - At 229 s s5, which has gone back to an old disk, refuses s2 the state before the ban with 403. So s2 [judges the ban by its own state](bugs/a-ban-whose-parent-we-missed-never-counted.md), and is out.

@@ -33,7 +33,7 @@ use wade_keys::{
 use wade_limits::{Address, RateLimiter, RateLimits, strangers};
 use wade_protocol::{Extension, failed_invite};
 use wade_resync::peer_client::PeerClients;
-use wade_rooms::{Error, MembershipRecord, Result, Room, Rooms, Status};
+use wade_rooms::{Error, MembershipRecord, Result, Room, Rooms, Status, View};
 use wade_store::Store;
 
 pub use self::reminders::{Reminder, Reminders, Sighting};
@@ -246,7 +246,12 @@ impl Inbox {
         }
         // We go on resolving a room that we are out of, since a ban can be undone.
         match self.rooms.get(&id) {
-            Some(room) => report.extend(self.take_inside(route, &room, pdus, origin).await?),
+            Some(room) => {
+                if room.status().local_members == 0 && room.read(View::is_out_across_a_gap).await? {
+                    self.reminders.find_in(&pdus, &id, origin);
+                }
+                report.extend(self.take_inside(route, &room, pdus, origin).await?);
+            }
             None => {
                 self.reminders.find_in(&pdus, &id, origin);
                 // A member event may be the end of an invite, which is pushed to outsiders too.

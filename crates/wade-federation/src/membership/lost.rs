@@ -1,7 +1,7 @@
 //! Users whom a room counts in, while we do not follow that room.
 //!
 //! Their join was lost with a disk, or went through without our knowing. A room that we do follow
-//! needs none of this, since its events decide who is in it. Here we have no events to go by, so a
+//! needs none of this, since its events decide who is in it, unless we are out by one that the others cannot place. Here we have no events to go by, so a
 //! peer's [reminder](wade_delivery::inbound::Reminder) only raises the question. It takes a join that we
 //! signed ourselves, and servers that the peer did not choose can veto it.
 //!
@@ -140,7 +140,12 @@ impl Remote {
             time::sleep(self.rejoin_after).await;
             finding = self.poll(&witnesses, &join).await;
         }
-        if finding == Finding::NotCounted || self.room_knows_better(&join).await? {
+        // Only we can count a removal whose parent is lost, so the others are given a leave in its place.
+        let is_removed = match self.rooms.get(room) {
+            Some(room) => room.read(View::is_out_across_a_gap).await?,
+            None => false,
+        };
+        if finding == Finding::NotCounted || !is_removed && self.room_knows_better(&join).await? {
             return Ok(());
         }
         // The witnesses may all be gone for good, or may have been ourselves.
@@ -155,7 +160,7 @@ impl Remote {
         let is_at_the_door = (record.as_ref())
             .is_some_and(|it| matches!(it.membership, Membership::Invite | Membership::Knock));
         let has_quit = record.is_some_and(|record| has_quit_since(&join, &record));
-        if has_quit || is_abandoned || self.is_deactivated(user).await? {
+        if is_removed || has_quit || is_abandoned || self.is_deactivated(user).await? {
             tracing::warn!(%room, %user, "the room counts in a user who has left it");
             // That would also turn down an invite, or a join under way, which are the user's affair.
             if is_at_the_door || self.joins.is_joining(room) {

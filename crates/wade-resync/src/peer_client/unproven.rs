@@ -128,8 +128,8 @@ impl PeerClient {
         Ok(proven == doubtful.len())
     }
 
-    /// Rejects the events of `ours`, our state before `event`, that this witness's state lacks and that we cannot
-    /// prove to it. Says whether there were any.
+    /// Rejects the events of `ours`, our state before `event`, that this witness's state lacks, that we cannot
+    /// prove to it, and that it does not serve. Says whether there were any.
     pub(super) async fn reject_unproven_outside(
         &self,
         event: EventIndex,
@@ -161,10 +161,26 @@ impl PeerClient {
         let silent = || Failure::bad_answer(&self.server, "it has not said which keys it has");
         let unproven =
             BTreeSet::from_iter(unproven.ok_or_else(silent)?.iter().map(Unverified::hash));
-        for event in events.iter().filter(|event| unproven.contains(&event.hash())) {
-            self.reject(event, "nobody can prove it, and this witness does not have it").await?;
+        let mut has_rejected = false;
+        for (nth, event) in events.iter().filter(|it| unproven.contains(&it.hash())).enumerate() {
+            // It may have worked out that state without a lost parent, and have the event all the same.
+            if nth >= MAX_ASKED_FOR || !self.serves(event).await? {
+                self.reject(event, "nobody can prove it, and this witness does not have it")
+                    .await?;
+                has_rejected = true;
+            }
         }
-        Ok(!unproven.is_empty())
+        Ok(has_rejected)
+    }
+
+    async fn serves(&self, event: &Event) -> Result<bool> {
+        match self.sighting(event.id()).await {
+            Sighting::Proven(_) | Sighting::Unproven(_) => Ok(true),
+            Sighting::Denied | Sighting::Useless | Sighting::BadSignature(..) => Ok(false),
+            Sighting::Silent => {
+                Err(Failure::bad_answer(&self.server, "it has not said which events it has"))
+            }
+        }
     }
 
     /// The stored `events`, as a peer would send them.

@@ -99,3 +99,23 @@ fn a_witness_shuts_nobody_out_by_an_old_removal_or_by_leaving_them_out() {
         assert_eq!(is_sent(&server, "far", &said), [true; 2]);
     }
 }
+
+/// The founder demotes Mallory on a fork from before her ban of Eve, so that ban loses everywhere.
+#[test]
+#[should_panic(expected = "known issue: a disputed ban closes though it has lost")]
+fn a_ban_in_a_disputed_state_closes_nothing_new_once_it_has_lost() {
+    let (mut model, mut server, _) = hidden_from_us(member(MALLORY, EVE, "ban"));
+    let start = model.order.len();
+    let is_eves = |id: &&OwnedEventId| model[*id].event.sender() == EVE;
+    let fork = [model.order.iter().find(is_eves).unwrap().clone()];
+    model.add_after(model.levels(FOUNDER, json!({})), &fork, &[]);
+    let said = model.add(message(FOUNDER, "Eve is back"));
+    assert!(model[&said].before.values().any(|id| *id == fork[0]));
+
+    model.order[start..].iter().for_each(|id| server.push(&model, id));
+    server.resync(&model);
+    server.compare(&model, Trust::Vouched, |id| model[id].before.clone());
+
+    assert!(server.serves("hub", &said));
+    assert!(server.serves("far", &said), "known issue: a disputed ban closes though it has lost");
+}

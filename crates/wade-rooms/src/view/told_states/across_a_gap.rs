@@ -15,6 +15,7 @@ use crate::{
     Error, Result, View,
     join_boundary::seems_newer,
     our_join::{known_state_after, own_state_after},
+    restrictions::Restriction,
     scratch::Scratch,
 };
 
@@ -22,6 +23,21 @@ use crate::{
 const MAX_SEARCHED: usize = 256;
 
 impl View {
+    /// Whether we are out of the room by a kick or ban before which the state is a guess or a peer's word.
+    /// The room's servers may be unable to count it.
+    pub fn is_out_across_a_gap(&self) -> Result<bool> {
+        for &head in self.status.heads.iter().filter(|_| self.status.local_members == 0) {
+            let event = self.event(head)?;
+            if self.meta(head)?.supplied_state.is_some()
+                && event.target().is_some_and(|user| user.server_name() == self.status.us)
+                && Restriction::of(&event).is_some()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// The edits that make `told`, which is the word of `source` on the state before `event`, into a
     /// state that we may build on. `None` if that takes another server's word. A peer's guess is nobody's word.
     pub(crate) fn edits_to_believe(

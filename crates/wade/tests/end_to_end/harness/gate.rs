@@ -122,6 +122,15 @@ impl Gate {
         self.proxy.own_answer.send_replace(Some(Box::new(answer)));
     }
 
+    /// From now on it answers `/event` with 404 for these IDs.
+    pub(crate) fn deny_events(&self, ids: Vec<String>) {
+        self.answer_some(move |request| {
+            let is_denied =
+                request.contains("/v1/event/") && ids.iter().any(|id| request.contains(&id[1..]));
+            is_denied.then_some((404, r#"{"errcode":"M_NOT_FOUND"}"#))
+        });
+    }
+
     /// Lets everything through, including what is waiting.
     pub(crate) fn release(&self) {
         self.shut_out_nobody();

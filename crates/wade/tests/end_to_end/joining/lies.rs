@@ -493,6 +493,7 @@ async fn a_join_that_a_witness_denied_while_its_key_was_away_counts_once_the_key
     has_membership(cleo, room, &dan, "join").await;
     scene.lie(scene.member_event(&dan.id).await, Vec::new()).await;
     aways_gate.hold("/key/");
+    liar.deny_events(scene.member_event(&dan.id).await);
     for gate in [liar, witness] {
         gate.falsify("/key/v2/query", |answer| answer["server_keys"] = json!([]));
     }

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use ruma::api::federation::event::get_event;
 use serde_json::{Value, json};
 use wade_graph::Identity;
 
 use super::attacker::event;
 use crate::{
     harness::{Gate, Puppet, Server, Speaks, User, World, escape, eventually, key_document},
-    joining::{Pen, converge, has_membership, pdu, promote, public_room, push},
+    joining::{Pen, converge, has_membership, is_interim, pdu, promote, public_room, push},
 };
 
 const UNPROVED: &str = "a witness differs from us";
@@ -73,14 +74,20 @@ async fn a_banned_server_that_a_link_names_cannot_list_itself_back_in() {
 #[tokio::test]
 async fn a_witness_cannot_turn_off_encryption_or_lift_a_ban_by_leaving_out_a_dead_servers_events() {
     let encryption = json!({ "algorithm": "m.megolm.v1.aes-sha2" });
-    assert!(outlasts_a_witness_that_omits_it("m.room.encryption", encryption, false).await);
+    assert!(outlasts_a_witness_that_omits_it("m.room.encryption", encryption, Denial::Whole).await);
 }
 
 #[tokio::test]
 async fn a_notarys_key_keeps_a_dead_servers_topic_though_a_witness_leaves_it_out() {
-    let stays =
-        outlasts_a_witness_that_omits_it("m.room.topic", json!({ "topic": "Lathes" }), true).await;
-    assert!(stays);
+    let topic = json!({ "topic": "Lathes" });
+    assert!(outlasts_a_witness_that_omits_it("m.room.topic", topic, Denial::BesideANotary).await);
+}
+
+/// So does an honest witness that has worked out a state without a lost parent.
+#[tokio::test]
+async fn a_dead_servers_topic_stays_if_the_witness_that_leaves_it_out_serves_it() {
+    let topic = json!({ "topic": "Lathes" });
+    assert!(outlasts_a_witness_that_omits_it("m.room.topic", topic, Denial::OnlyInTheState).await);
 }
 
 /// Proven events descend from the topic, so the history shows that it is in the room.
@@ -88,11 +95,21 @@ async fn a_notarys_key_keeps_a_dead_servers_topic_though_a_witness_leaves_it_out
 #[should_panic(expected = "known issue: a witness has a dead server's state left out")]
 async fn a_dead_servers_topic_stays_though_a_witness_leaves_it_out() {
     let topic = json!({ "topic": "Lathes" });
-    let stays = outlasts_a_witness_that_omits_it("m.room.topic", topic, false).await;
+    let stays = outlasts_a_witness_that_omits_it("m.room.topic", topic, Denial::Whole).await;
     assert!(stays, "known issue: a witness has a dead server's state left out");
 }
 
-async fn outlasts_a_witness_that_omits_it(kind: &str, content: Value, has_notary: bool) -> bool {
+#[derive(PartialEq)]
+enum Denial {
+    OnlyInTheState,
+    /// The witness does not serve the events either.
+    Whole,
+    /// The same, and the newcomer has a notary.
+    BesideANotary,
+}
+
+async fn outlasts_a_witness_that_omits_it(kind: &str, content: Value, denial: Denial) -> bool {
+    let has_notary = denial == Denial::BesideANotary;
     let world = World::new();
     let (hub, mut dead, (rogue, liar)) =
         tokio::join!(world.wade(), world.wade(), world.gated_wade());
@@ -122,6 +139,10 @@ async fn outlasts_a_witness_that_omits_it(kind: &str, content: Value, has_notary
     converge(&dan, &ada, &room).await;
     dead.kill();
     ada.say(&room, "Welcome").await;
+    if denial != Denial::OnlyInTheState {
+        let omitted = ada.state(&room).await.into_iter().filter(|it| !lie.contains_key(&it.0));
+        liar.deny_events(omitted.map(|it| it.1).collect());
+    }
     tell(&liar, lie.into_values());
     liar.invent("/key/v2/query", json!({ "server_keys": [] }));
 
@@ -173,6 +194,52 @@ async fn a_dead_servers_member_stays_though_a_witness_lacks_it_on_a_branch_from_
 
     newcomer.logs(UNPROVED).await;
     assert_eq!(bob.state(&room).await, ada.state(&room).await);
+}
+
+/// The resident leaves out Dan's ban. Its answer has the join that this cites, for which nobody has a key.
+#[tokio::test]
+async fn a_witnesses_correction_that_rests_on_a_keyless_event_is_not_dropped_in_silence() {
+    let world = World::new();
+    let ((hub, liar), (witness, its_gate), mut dead, newcomer) = tokio::join!(
+        world.gated(Speaks::PlainMatrix),
+        world.gated_wade(),
+        world.wade(),
+        world.wade()
+    );
+    let ((ada, room), cleo, dan, bob) = tokio::join!(
+        public_room(&hub),
+        witness.user("cleo"),
+        dead.user("dan"),
+        newcomer.user("bob")
+    );
+    introduce(&bob, &witness, &cleo).await;
+    for user in [&cleo, &dan] {
+        user.join(&room, hub.name()).await;
+    }
+    let slot = ("m.room.member".to_owned(), dan.id.clone());
+    let join = ada.state(&room).await[&slot].clone();
+    let request = get_event::v1::Request::new(join.parse().unwrap());
+    let join = Puppet::in_place_of(&world, &witness).ask(hub.name(), request).await.ok();
+    ada.act(&room, "ban", &dan).await.ok();
+    ada.say(&room, "Anyway").await;
+    converge(&cleo, &ada, &room).await;
+    dead.kill();
+    let mut lie = ada.state(&room).await;
+    let ban = lie.remove(&slot);
+    tell(&liar, lie.into_values());
+    liar.falsify("/send_join/", move |answer| {
+        answer["auth_chain"].as_array_mut().unwrap().push(join["pdus"][0].clone());
+    });
+    for gate in [&liar, &its_gate] {
+        gate.invent("/key/v2/query", json!({ "server_keys": [] }));
+        // As if the history were too long to settle the matter.
+        gate.forbid(&["/backfill/"]);
+    }
+
+    bob.join(&room, &format!("{}&via={}", hub.name(), witness.name())).await;
+
+    newcomer.logs(UNPROVED).await;
+    assert!(bob.state(&room).await.get(&slot) == ban.as_ref() || is_interim(&bob, &room).await);
 }
 
 /// The founder is dead, so the liar is our only witness. Any member can make itself a later resident.

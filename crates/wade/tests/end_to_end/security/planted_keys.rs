@@ -382,7 +382,8 @@ async fn a_witness_hides_a_dead_member(knows_their_key: bool) {
     mallory.sees(&room, &promote(&ada, &room, &mallory.id).await).await;
     converge(&mallory, &ada, &room).await;
     doomed.kill();
-    let hidden = json!([ada.state(&room).await[&("m.room.member".into(), dan.id.clone())]]);
+    let hidden = vec![ada.state(&room).await[&("m.room.member".into(), dan.id.clone())].clone()];
+    lies.deny_events(hidden.clone());
     lies.falsify("/state_ids/", move |answer| {
         *answer = json!({ "org.riverbendcommons.difference": { "removed": hidden, "added": [] } });
     });

@@ -341,3 +341,24 @@ async fn a_user_whose_confirmed_join_is_set_aside_is_out_at_home_though_they_cou
     let agrees = agrees_once_a_confirmed_join_is_set_aside(Entry::Authorised, None).await;
     assert!(agrees);
 }
+
+/// The hub cannot place the ban, since its parent is lost.
+#[tokio::test]
+async fn a_user_whose_ban_counts_only_at_home_does_not_stay_joined_elsewhere() {
+    let mut scene = Scene::with_all_inside().await;
+    let Scene { world, room, hub, home, .. } = &scene;
+    let moderator = refusing_peer(world).await;
+    promote(&hub.user, room, moderator.user().as_str()).await;
+    let pen = Pen::of(&moderator, &hub.server, &hub.user, room).await;
+    let (lost, content) = (format!("${}", "A".repeat(43)), json!({ "membership": "ban" }));
+    let pen = pen.citing(&hub.user, &home.user.id).await;
+    let ban = pen.event("m.room.member", Some(&home.user.id), content, &lost);
+    converge(&home.user, &hub.user, room).await;
+    push(&moderator, &home.server, &[pdu(&ban)]).await.ok();
+    has_left(&home.user, room).await;
+
+    // It then compares heads at once, and not only after a while.
+    scene.hub.server.crash_and_restart().await;
+
+    has_membership(&scene.hub.user, &scene.room, &scene.home.user, "leave").await;
+}
