@@ -48,6 +48,14 @@ pub(crate) struct Thresholds {
     pub long_gap: usize,
 }
 
+/// Whose word a server takes for another's key, besides the owner's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum KeyTrust {
+    Nobody,
+    Witnesses,
+    Notary(Host),
+}
+
 /// A stretch of time of which a server's disk keeps nothing.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Loss {
@@ -77,7 +85,7 @@ impl Server {
         host: Host,
         manner: Manner,
         Thresholds { relay_above, push_to_all_up_to, chunks_above, long_gap }: Thresholds,
-        trusts_witnesses: bool,
+        trust: KeyTrust,
         network: &Network,
         folder: &Path,
     ) -> Result<Self> {
@@ -88,6 +96,10 @@ impl Server {
         fs::write(data.join("signing.key"), format!("ed25519 {KEY_VERSION} {seed}"))?;
         fs::write(data.join("key-is-unused"), "")?;
         fs::write(data.join("operator.token"), crate::client::OPERATOR_TOKEN)?;
+        let notaries = match trust {
+            KeyTrust::Notary(notary) if notary != host => vec![name_of(notary)],
+            _ => Vec::new(),
+        };
         let text = format!(
             "server_name = '{name}'
             data_dir = '{name}'
@@ -97,9 +109,11 @@ impl Server {
             federation.push_to_all_up_to = {push_to_all_up_to}
             federation.chunks_above = {chunks_above}
             federation.long_gap = {long_gap}
-            federation.trust_witnesses = {trusts_witnesses}
+            federation.notaries = {notaries:?}
+            federation.trust_witnesses = {}
             federation.extensions = {}
             federation.repair = {}",
+            trust == KeyTrust::Witnesses,
             manner == Manner::Wade,
             manner != Manner::Passive
         );

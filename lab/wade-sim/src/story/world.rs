@@ -13,7 +13,10 @@ use futures_util::future::try_join_all;
 use rand::{RngExt, rngs::StdRng};
 use ruma::{
     MilliSecondsSinceUnixEpoch, ServerName, TransactionId,
-    api::federation::transactions::send_transaction_message::v1 as send,
+    api::federation::{
+        discovery::get_remote_server_keys::v2 as keys,
+        transactions::send_transaction_message::v1 as send,
+    },
 };
 use wade_lab_check::history::Id;
 use wade_net::{Limits, Transport};
@@ -29,11 +32,14 @@ use crate::{
     network::{Host, Network, name_of},
     outcome::Tally,
     pdu::Pdu,
-    server::{Manner, Server, Thresholds},
+    server::{KeyTrust, Manner, Server, Thresholds},
 };
 
 /// The server on which the room is created. It has Wade's extensions.
 pub(super) const FOUNDER: Host = 0;
+
+/// It is outside the room, and no fault strikes it.
+const NOTARY: Host = 99;
 
 /// For the answers to requests that are sent [as a peer](World::as_peer).
 pub(super) const ANSWERS: Limits = Limits::up_to(8 << 20);
@@ -55,6 +61,7 @@ pub(super) struct World {
     pub servers: Vec<Server>,
     /// A server that stays out of the storm, and joins in the audit.
     pub latecomer: Server,
+    notary: Option<Server>,
     /// The first is the room's creator.
     pub people: Vec<Person>,
     pub rogue: Option<Rogue>,
@@ -92,12 +99,16 @@ impl World {
         let long_gap = if chunks_above == 255 { 3000 } else { 2 };
         let thresholds = Thresholds { relay_above, push_to_all_up_to, chunks_above, long_gap };
         tracing::info!("{thresholds:?} {twists:?}");
-        // No notary could be sure to outlive the others.
-        let trusts_witnesses =
-            twists.contains(&Twist::Deaths) && !twists.contains(&Twist::LostKeys);
+        let trust = if twists.contains(&Twist::Notary) {
+            KeyTrust::Notary(NOTARY)
+        } else if twists.contains(&Twist::Deaths) && !twists.contains(&Twist::LostKeys) {
+            KeyTrust::Witnesses
+        } else {
+            KeyTrust::Nobody
+        };
         let server = |host, manner| {
             tracing::info!("s{host} is {manner:?}");
-            Server::new(host, manner, thresholds, trusts_witnesses, &network, folder)
+            Server::new(host, manner, thresholds, trust, &network, folder)
         };
         let (mut servers, mut people) = (Vec::new(), Vec::new());
         for host in 0..count {
@@ -125,15 +136,18 @@ impl World {
             servers.push(if lies { server.lying_to(victims) } else { server });
         }
         let latecomer = server(servers.len(), Manner::Wade)?;
-        try_join_all(servers.iter().map(Server::start)).await?;
+        let notary = twists.contains(&Twist::Notary).then(|| server(NOTARY, Manner::Plain));
+        let notary = notary.transpose()?;
+        try_join_all(servers.iter().chain(&notary).map(Server::start)).await?;
         try_join_all(people.iter().map(|person| person.client.register())).await?;
 
         let version = rng.random_range(10..=12).to_string();
         let (room, lobby, lurkers, founded, receipts, tally) = Default::default();
-        Ok(Self {
+        let world = Self {
             network,
             servers,
             latecomer,
+            notary,
             people,
             rogue,
             room,
@@ -146,7 +160,21 @@ impl World {
             tally,
             open_bugs: RefCell::default(),
             twists,
-        })
+        };
+        world.acquaint_notary().await?;
+        Ok(world)
+    }
+
+    /// A public notary has met every server long before that dies.
+    async fn acquaint_notary(&self) -> Result<()> {
+        let Some(notary) = &self.notary else { return Ok(()) };
+        let notary = ServerName::parse(&notary.name)?;
+        for Server { name, .. } in &self.servers {
+            let query = keys::Request::new(name.parse()?, MilliSecondsSinceUnixEpoch::now());
+            let answer = self.as_peer(FOUNDER)?.send(&notary, query).await?;
+            ensure!(!answer.server_keys.is_empty(), "the notary has no key of {name}");
+        }
+        Ok(())
     }
 
     pub(super) fn has(&self, twist: Twist) -> bool {

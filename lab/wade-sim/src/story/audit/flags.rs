@@ -2,15 +2,16 @@
 //!
 //! Among honest servers every flag ends by itself. The exceptions are read from the disks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use wade_lab_check::{NamedState, Verdict, history::Id};
 
 use super::{
+    doubts::Doubt,
     limits::Limit,
     members::{agree, with_keyless},
-    record::{Fate, Record},
+    record::{Fate, Holding, Record},
 };
 use crate::{
     kernel::now,
@@ -19,7 +20,7 @@ use crate::{
     story::{Twist, people::Person, world::World},
 };
 
-/// The servers whose flag says that no rule can pick the true state. It fails if a flag has no reason,
+/// The servers whose flag says that no rule can pick the true state, each with what is in doubt there. It fails if a flag has no reason,
 /// or if two servers that flag nothing differ.
 /// `keyless` are the events whose key some member cannot get.
 pub(super) async fn check(
@@ -27,25 +28,15 @@ pub(super) async fn check(
     record: &Record,
     keyless: &BTreeSet<Id>,
     claims: &[(&Person, &NamedState)],
-) -> Result<BTreeSet<Host>> {
-    let (mut flagged, mut first) = (BTreeSet::new(), None);
+) -> Result<BTreeMap<Host, Doubt>> {
+    let (mut flagged, mut first) = (BTreeMap::new(), None);
     for &(person, state) in claims {
         let (client, server) = (&person.client, world.home_of(person));
         // Its state is compared later, since it counts an event from beside its join only once that is cited.
         if server.manner == Manner::Passive {
             continue;
         } else if client.is_flagged(&world.path("state")).await? {
-            if has_set_aside_a_change(record, server.host, state)? {
-                Limit::Contested.count(world);
-            } else if is_disputed_for_good(world, record, server)? {
-                Limit::Disputed.count(world);
-            } else if world.has(Twist::LostKeys) && lacks_a_dead_servers_key(world, record, server)?
-            {
-                Limit::LostKey.count(world);
-            } else {
-                bail!("converge: {} still flags the state after an hour", server.name);
-            }
-            flagged.insert(server.host);
+            flagged.insert(server.host, doubt_of(world, record, server, state)?);
             continue;
         }
         let (other, theirs) = *first.get_or_insert((client, state));
@@ -57,6 +48,36 @@ pub(super) async fn check(
         world.count("unflagged states compared");
     }
     Ok(flagged)
+}
+
+/// For a `server` that flags its `state`.
+fn doubt_of(world: &World, record: &Record, server: &Server, state: &NamedState) -> Result<Doubt> {
+    let (mut doubt, mut limits) = (Doubt::default(), Vec::new());
+    if has_set_aside_a_change(record, server.host, state)? {
+        limits.push(Limit::Contested);
+        doubt.allow_for_setting_aside(record, state)?;
+    }
+    if is_disputed_for_good(world, record, server)? {
+        limits.push(Limit::Disputed);
+        let disputed = server.disk().disputes(&world.room)?.into_iter().map(|it| it.0).collect();
+        for (event, told) in server.disk().states_before(&world.room, &disputed)? {
+            let truth = record.state_before(&record[event].pdu)?.into_values().collect();
+            doubt.add_slots_of(record, told.symmetric_difference(&truth).copied());
+        }
+    }
+    if world.has(Twist::LostKeys) && lacks_a_dead_servers_key(world, record, server)? {
+        limits.push(Limit::LostKey);
+        let is_dead = |host: Host| world.servers[host].is_destroyed();
+        let lacked = record.entries().filter(|it| {
+            it.pdu.origin().is_some_and(is_dead)
+                && !it.holders.is_empty()
+                && it.holders.get(&server.host) != Some(&Holding::Stored)
+        });
+        doubt.add_slots_of(record, lacked.map(|it| it.pdu.id()));
+    }
+    ensure!(!limits.is_empty(), "converge: {} still flags the state after an hour", server.name);
+    limits.into_iter().for_each(|limit| limit.count(world));
+    Ok(doubt)
 }
 
 /// Whether `server` has a dispute that no history can end: its liar still differs, or the way back is lost.

@@ -34,7 +34,7 @@ pub(super) enum Limit {
     OpenRoom,
     /// Only a parent whose every copy is destroyed closes the message.
     LostParent,
-    /// A destroyed parent hides whether a message follows a server's join, so that server is not given it.
+    /// History is not shared, and a destroyed parent hides whether a message follows a server's join.
     JoinBehindLostParent,
     /// A server sent its own message to one whose removal a liar had hidden, and the liar may read it.
     HiddenRemoval,
@@ -228,6 +228,19 @@ pub(super) fn may_precede_entry(record: &Record, host: Host, message: &Pdu) -> R
     // A parent that the join is seen to follow cannot follow the join.
     let earlier = BTreeSet::from_iter(parents_of(record.surviving_ancestry(&record[entry].pdu)));
     Ok(parents_of(known).any(|it| record.is_destroyed(it) && !earlier.contains(&it)))
+}
+
+/// Whether a server that joined after `message` might not read it: the state before it is strict by some history
+/// that the surviving events allow, or its destroyed ancestor may follow a strict setting beside the others.
+pub(super) fn may_be_unshared(record: &Record, message: &Pdu) -> Result<bool> {
+    let earlier = record.surviving_ancestry(message);
+    let is_beside = |pdu: &Pdu| {
+        !earlier.contains(&pdu.id()) && !record.ancestry([pdu.id()]).contains(&message.id())
+    };
+    Ok(record.entries().any(|it| is_strict_setting(&it.pdu) && is_beside(&it.pdu))
+        || record.may_be(|history| {
+            Ok(["joined", "invited"].contains(&history.visibility(&history.state_before(message)?)))
+        })?)
 }
 
 /// Whether the sender of `message` was out by its ancestors and the events that a server `held` just before it came,

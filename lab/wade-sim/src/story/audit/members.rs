@@ -1,12 +1,13 @@
 //! Who is in the room by the oracle, and whether their own servers and clients agree.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use wade_lab_check::{NamedState, history::Id};
 
 use super::{
     contents::{FirstGiven, check_syncs},
+    doubts::Doubt,
     flags,
     record::{Holding, Record},
     unreachable::heads_offered,
@@ -42,7 +43,7 @@ pub(super) struct Room<'a> {
     /// The events of dead servers whose key some member cannot get.
     pub keyless: BTreeSet<Id>,
     /// The servers that [rightly flag](flags) a state which may be another.
-    flagged: BTreeSet<Host>,
+    flagged: BTreeMap<Host, Doubt>,
 }
 
 impl<'a> Room<'a> {
@@ -60,7 +61,7 @@ impl<'a> Room<'a> {
             _ => None,
         }));
         let flagged = flags::check(world, record, &keyless, &claims).await?;
-        let state = final_state(world, record, &claims, &flagged)?;
+        let state = final_state(world, record, &keyless, &claims, &flagged)?;
         let counted = |is_wanted: fn(&AtHome) -> bool| {
             let people = answers.iter().filter(|(_, answer)| is_wanted(answer)).map(|it| it.0);
             Vec::from_iter(people.filter(|it| record.membership(&state, &it.client.id) == "join"))
@@ -106,7 +107,9 @@ impl<'a> Room<'a> {
                 ensure!(is_in, "saved: the room counts {id} in, and their server is not in it");
                 return Ok(());
             }
-            (false, AtHome::Joined(_)) if self.flagged.contains(host) => return Ok(()),
+            (false, AtHome::Joined(state)) if self.flagged.contains_key(host) => {
+                return self.check_differs_only_in_doubt(record, &person.client, state);
+            }
             (false, AtHome::Joined(_)) => {
                 // What another homeserver does with what it has been given is its own affair (limit 4).
                 let is_told = holds_the_removal(record, *host, id, event)?;
@@ -121,6 +124,23 @@ impl<'a> Room<'a> {
         let is_settled = person.settled_since(world).is_some() && !world.has(Twist::JoinRules);
         ensure!(!is_settled, "saved: {id} joined, and is not in the room");
         Ok(())
+    }
+
+    /// Whether the `state` that `client` is given is the room's, but for lost keys and for what a flag puts in doubt.
+    fn check_differs_only_in_doubt(
+        &self,
+        record: &Record,
+        Client { id, host, .. }: &Client,
+        state: &NamedState,
+    ) -> Result<()> {
+        let mut theirs = with_keyless(record, &self.keyless, &self.state, *host, state);
+        let mut how = "";
+        if let Some(doubt) = self.flagged.get(host) {
+            (theirs, how) =
+                (doubt.settled(record, &theirs, &self.state), " beyond what is flagged");
+        }
+        agree(record, &theirs, &self.state)
+            .with_context(|| format!("converge: {id} and the oracle differ{how}"))
     }
 
     /// For a server on which nobody can log in: whether it would let a member join through it.
@@ -139,10 +159,7 @@ impl<'a> Room<'a> {
     ) -> Result<()> {
         let (id, (state, contents)) = (&person.client.id, state_for(world, &person.client).await?);
         let theirs = with_keyless(record, &self.keyless, &self.state, person.client.host, &state);
-        if !self.flagged.contains(&person.client.host) {
-            agree(record, &theirs, &self.state)
-                .with_context(|| format!("converge: {id} and the oracle differ"))?;
-        }
+        self.check_differs_only_in_doubt(record, &person.client, &state)?;
         self.first_given.check(world, record, id, &contents)?;
 
         // A lazy client may lack members, but none that it has may be wrong.
@@ -210,15 +227,16 @@ async fn at_home(world: &World, client: &Client) -> Result<AtHome> {
 fn final_state(
     world: &World,
     record: &Record,
+    keyless: &BTreeSet<Id>,
     claims: &[(&Person, &NamedState)],
-    flagged: &BTreeSet<Host>,
+    flagged: &BTreeMap<Host, Doubt>,
 ) -> Result<NamedState> {
     let active = claims.iter().filter(|it| world.home_of(it.0).manner != Manner::Passive);
     let (doubtful, firm): (Vec<(&Person, &NamedState)>, Vec<_>) =
-        active.partition(|it| flagged.contains(&it.0.client.host));
+        active.partition(|it| flagged.contains_key(&it.0.client.host));
     let are_firm = !firm.is_empty();
-    let claims = if are_firm { firm } else { doubtful };
-    let claims = Vec::from_iter(claims.iter().map(|it| it.1));
+    let voters = if are_firm { firm } else { doubtful };
+    let claims = Vec::from_iter(voters.iter().map(|it| it.1));
     let mut best: Option<(usize, NamedState)> = None;
     for state in record.histories_for_verdicts().flat_map(Record::final_states) {
         let state = state?;
@@ -244,12 +262,16 @@ fn final_state(
             }
         }
     }
-    if let Some(&claim) = claims.first().filter(|_| most == 0 && are_firm) {
+    if let Some(&(person, claim)) = voters.first().filter(|_| most == 0 && are_firm) {
+        let claim_beside =
+            |state: &NamedState| with_keyless(record, keyless, state, person.client.host, claim);
         let distance = |state: &NamedState| {
+            let claim = claim_beside(state);
             state.keys().chain(claim.keys()).filter(|&key| state.get(key) != claim.get(key)).count()
         };
         let allowed = record.histories_for_verdicts().flat_map(Record::final_states).flatten();
-        agree(record, claim, &allowed.min_by_key(distance).unwrap_or_default())
+        best = allowed.min_by_key(distance).unwrap_or_default();
+        agree(record, &claim_beside(&best), &best)
             .context("converge: all servers differ from the oracle's nearest state")?;
     }
     Ok(best)

@@ -4,6 +4,7 @@ mod after_removal;
 mod audience;
 mod contents;
 mod disclosed;
+mod doubts;
 mod filled;
 mod flags;
 mod limits;

@@ -2,14 +2,15 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use ruma::{ServerName, api::federation::event::get_event::v1 as get_event};
 use tokio::time::sleep;
 use wade_lab_check::history::Id;
 
 use super::{
-    limits::{Limit, may_precede_entry},
+    limits::{Limit, may_be_unshared, may_precede_entry},
     members::Room,
+    open_bugs::OpenBug,
     record::{Entry, Fate, Holding, Record},
 };
 use crate::{
@@ -113,11 +114,14 @@ pub(super) async fn check_held<'a>(
         let repairs = |&(&host, _): &(&Host, _)| world.servers[host].manner != Manner::Passive;
         let best = holders.iter().filter(repairs).map(|(_, &holding)| holding).max();
         if holders.get(&host).copied() < best.or(Some(Holding::Pending)) {
-            if may_precede_entry(record, host, pdu)? {
-                Limit::JoinBehindLostParent.count(world);
-                continue;
+            let lack =
+                format!("saved: s{host} lacks {pdu}, which is {fate:?} and held by {holders:?}");
+            ensure!(may_precede_entry(record, host, pdu)?, lack);
+            match may_be_unshared(record, pdu)? {
+                true => Limit::JoinBehindLostParent.count(world),
+                false => OpenBug::WithheldThoughShared.note(world, lack),
             }
-            bail!("saved: s{host} lacks {pdu}, which is {fate:?} and held by {holders:?}");
+            continue;
         }
         if let Some(asker) = asker.filter(|_| *fate == Fate::Sound && is_receipt(pdu.id())) {
             let is_served = shown.contains(&pdu.id())

@@ -10,6 +10,7 @@ use super::{
     after_removal::{is_opened_by_resolution, said_after_removal},
     audience::Audience::{Server, User},
     contents::FirstGiven,
+    doubts::Doubt,
     filled,
     flags::has_set_aside_a_change,
     limits::{
@@ -589,4 +590,24 @@ fn a_flag_is_put_down_to_an_outsider_only_if_its_event_would_change_the_state() 
     room.member("@eve:s2", "@eve:s2", "join", &[&rules], &[&rules]);
 
     assert!(is_contested(&room));
+}
+
+#[test]
+fn a_flag_excuses_the_slots_in_doubt_and_those_that_rest_on_them_and_no_other() {
+    let (mut room, join) = Room::found();
+    let (founder, rules) = (room.events[1].clone(), room.events[2].clone());
+    let invite = room.member(BOB, "@kim:s3", "invite", &[&join], &[&join, &rules]);
+    let eves = room.member("@eve:s2", "@eve:s2", "join", &[&invite], &[&rules]);
+    let record = room.record();
+    let truth = record.state_after([eves.id()]).unwrap();
+    let is_excused = |in_doubt: &Pdu, lacked: &[&Pdu]| {
+        let (mut doubt, mut state) = (Doubt::default(), truth.clone());
+        state.retain(|_, id| lacked.iter().all(|it| it.id() != *id));
+        doubt.add_slots_of(&record, [in_doubt.id()].into_iter());
+        doubt.allow_for_setting_aside(&record, &state).unwrap();
+        doubt.settled(&record, &state, &truth) == truth
+    };
+
+    assert!(is_excused(&join, &[&join, &invite]));
+    assert!(!is_excused(&join, &[&join, &eves]) && !is_excused(&invite, &[&founder]));
 }

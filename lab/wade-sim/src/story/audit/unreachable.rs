@@ -81,7 +81,7 @@ pub(super) async fn heads_offered(
 /// The events of dead servers that some member lacks, if neither it nor any witness whom it trusts has the key.
 fn keyless(world: &World, record: &Record) -> Result<Vec<Id>> {
     let mut keyless = Vec::new();
-    for dead in world.servers.iter().filter(|it| it.is_destroyed()) {
+    for dead in world.servers.iter().filter(|it| it.is_destroyed() && !world.has(Twist::Notary)) {
         let state = record.state_of_sound_events()?;
         let is_member = |host| record.has_user(&state, host, &["join"]);
         let (mut with_key, mut without) = (Vec::new(), Vec::new());
@@ -99,7 +99,7 @@ fn keyless(world: &World, record: &Record) -> Result<Vec<Id>> {
         let is_lacked =
             |it: &&Entry| without.iter().any(|host| it.holders.get(host) != Some(&Holding::Stored));
         let theirs = record.entries().filter(|it| it.pdu.origin() == Some(dead.host));
-        let surviving = theirs.filter(|it| it.fate != Fate::Lost);
+        let surviving = theirs.filter(|it| !it.holders.is_empty());
         keyless.extend(surviving.filter(is_lacked).map(|it| it.pdu.id()));
     }
     Ok(keyless)

@@ -1,0 +1,42 @@
+# Making the simulator as strict as it was
+
+## The problem
+
+Between `9ad26035` and `74815e76` the seeds had become easier in three ways, which a reading of the changes showed.
+
+- A server that flagged its state was not compared with the oracle at all, and its removed user could stay joined. One seed in 18 has such a server.
+- Every seed with a death had `trust_witnesses`, which is no default. No seed drew `lost-keys`, `lost-parents` or `built-on`.
+- A member could lack any message behind a lost parent that was not seen to follow its join, even under shared history.
+
+## A flagged state
+
+| option | verdict |
+|---|---|
+| Excuse the slots in which the server differs from the resolution of all that it holds. | That is every slot in which it could be wrong. |
+| Excuse only the slots in which its disputed state is wrong. | Too harsh: a member that a lie has left out cannot set the topic either. |
+| **Excuse those, and each whose event has one of theirs in its auth chain.** | Built. Wrong power levels put nearly everything in doubt, and rightly. |
+
+A contested state needs no slots. It must be one that the oracle gives once events from outside the room are set aside.
+Of the usual 300 seeds, 17 had a disputed state, 2 a contested one and 2 a lost key. None broke the new check.
+
+## Deaths
+
+`lost-keys`, `lost-parents`, `built-on` and the new `notary` are each drawn by one seed in twenty. With a notary no lost key excuses anything.
+We had left it out because no member can be sure to outlive the others. It is now a server outside the room, which has met every member beforehand.
+
+## Shared history behind a lost parent
+
+With `lost-parents` drawn and that excuse narrowed, 4 of the usual 300 failed: a member lacked an honest message for good.
+
+We built the obvious cure. The message went whole to any member if history was shared at its latest known ancestor, and we held no stricter setting that could lie between. All 300 seeds then passed.
+But three tests of the engine failed, and they are right. In `a_message_behind_a_stricter_setting_that_we_lack_is_not_given_to_a_later_server` the lost parent *is* the stricter setting, and we hold the same bytes as if it were a message.
+So the cure trades a loss for a leak that had been [mended](giving-on-a-guess.md), and we took it out again. The simulator would not have shown that leak, which `LostParent` excuses.
+
+It stays an open bug, `WithheldThoughShared`, and fails its seeds. Two cures are untried: to give the message once its own author has denied having the parent, and an answer that gives its parents and is never shown.
+
+## Two faults of the check
+
+| seed at `74815e76` | fault | now |
+|---|---|---|
+| 107001772 | A dead server's knock that only the hostile member held was not taken for keyless, so the oracle knew no state without it. | Any event that some disk holds can be keyless. If no server has a state that the oracle allows, the nearest may have the keyless events that they could not store, as it may when some have. |
+| 107000952 | A message came in one commit with the join that had lost, and `LostJoin` is thought to want the join on the disk before. | Unchanged. The plot passes in 20 schedules on today's build, so that guess could not be tried. |
