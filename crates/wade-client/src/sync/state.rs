@@ -55,9 +55,8 @@ impl StateUpdate {
                 *sent = SentInRoom::default();
                 wanted.push(Slot::member(&ask.session.user_id));
             }
-            if !is_comparable || ask.full_state || plan.changes_settings() {
-                wanted.extend(super::moderators::of_a_crowd(window)?);
-            }
+            let is_due = !is_comparable || ask.full_state || plan.changes_settings();
+            wanted.extend(super::moderators::of_a_crowd(window, is_due)?);
             plan.add_members(wanted, sent)?;
         }
         plan.finish()

@@ -82,8 +82,13 @@ async fn a_lazy_client_is_given_the_silent_moderators_of_a_crowd_and_of_no_small
         user.join(&room, server.name()).await;
     }
     ada.say(&room, "Three of us").await;
-    assert_eq!(sync("").await.0, [false; 3]);
+    let (has, of_three) = sync("").await;
+    assert_eq!(has, [false; 3]);
 
+    ada.act(&room, "ban", &dee).await.ok();
+    ada.say(&room, "Four are listed").await;
+    assert_eq!(sync(&of_three).await.0, [true, false, true]);
+    ada.act(&room, "unban", &dee).await.ok();
     dee.join(&room, server.name()).await;
     ada.say(&room, "Four of us").await;
     let (has, since) = sync("").await;
