@@ -20,7 +20,7 @@ use wade_net::{Error, Limits, WellFormed};
 use wade_tasks::blocking;
 
 use crate::{
-    Directory, Hierarchy, Summary,
+    Asker, Directory, Hierarchy, Summary,
     children::{Child, Children},
     hierarchy::Parent,
     listed::Listed,
@@ -59,6 +59,23 @@ impl Directory {
             }
         }
         None
+    }
+
+    /// `found`, if `asker` may preview it, or else what the server that has invited them says of the room.
+    pub(crate) async fn previewable(
+        &self,
+        asker: &Asker,
+        found: Option<Hierarchy>,
+        suggested_only: bool,
+    ) -> wade_http::Result<Option<Hierarchy>> {
+        let Some(found) = found else { return Ok(None) };
+        let summary = &found.room.summary;
+        if self.may_preview(asker, summary).await? {
+            return Ok(Some(found));
+        }
+        let id = &summary.room.room_id;
+        let inviter = Vec::from_iter(self.outside_inviter(asker, id).await?);
+        Ok(self.ask_about(id, &inviter, suggested_only).await)
     }
 
     async fn ask(

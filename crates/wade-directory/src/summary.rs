@@ -11,7 +11,7 @@ use wade_graph::{HistoryVisibility, Membership, Prefix};
 use wade_http::Result;
 use wade_rooms::View;
 
-use crate::{Directory, Hierarchy, children::json_bytes};
+use crate::{Directory, children::json_bytes};
 
 #[derive(Clone, Debug)]
 pub struct Summary {
@@ -112,23 +112,6 @@ fn join_rule(content: &Value) -> JoinRuleSummary {
 }
 
 impl Directory {
-    /// `found`, if `asker` may preview it, or else what the server that has invited them says of the room.
-    pub(crate) async fn previewable(
-        &self,
-        asker: &Asker,
-        found: Option<Hierarchy>,
-        suggested_only: bool,
-    ) -> Result<Option<Hierarchy>> {
-        let Some(found) = found else { return Ok(None) };
-        let summary = &found.room.summary;
-        if self.may_preview(asker, summary).await? {
-            return Ok(Some(found));
-        }
-        let id = &summary.room.room_id;
-        let inviter = Vec::from_iter(self.outside_inviter(asker, id).await?);
-        Ok(self.ask_about(id, &inviter, suggested_only).await)
-    }
-
     /// A room may be previewed by whoever could read it, join it or knock on it, and by those who
     /// are in it or invited (Client-Server API, "Room Summaries").
     pub(crate) async fn may_preview(&self, asker: &Asker, summary: &Summary) -> Result<bool> {
