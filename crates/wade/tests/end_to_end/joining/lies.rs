@@ -491,6 +491,8 @@ async fn a_join_that_a_witness_denied_while_its_key_was_away_counts_once_the_key
     let dan = away.user("dan").await;
     dan.join(room, hub.name()).await;
     has_membership(cleo, room, &dan, "join").await;
+    // A server that denies a parent of its own event is no witness of the state there.
+    ada.say(room, "Welcome, Dan").await;
     scene.lie(scene.member_event(&dan.id).await, Vec::new()).await;
     aways_gate.hold("/key/");
     liar.deny_events(scene.member_event(&dan.id).await);
