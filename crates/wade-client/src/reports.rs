@@ -26,6 +26,7 @@ pub(crate) async fn event(
     event::Request { room_id, event_id, reason, .. }: event::Request,
 ) -> Result<event::Response> {
     let unknown = || MatrixError::not_found("No such event, or you may not see it");
+    rooms.check_not_lost(&room_id, Some(&session.user_id))?;
     let (room, hash) = rooms.get(&room_id).zip(EventHash::of(&event_id)).ok_or_else(unknown)?;
     let reporter = session.clone();
     // People often ignore a sender first, and report them afterwards.

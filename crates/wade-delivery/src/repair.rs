@@ -25,6 +25,7 @@ mod schedule;
 #[cfg(test)]
 mod tests;
 mod turns;
+mod who_is_out;
 
 use std::{
     collections::HashMap,

@@ -139,7 +139,11 @@ impl Directory {
         match asker.clone() {
             Asker::Anonymous => Ok(None),
             Asker::User(user) => {
-                let (is_live, id) = (self.live_room(id).is_some(), id.to_owned());
+                let (room, id) = (self.live_room(id), id.to_owned());
+                if room.as_ref().is_some_and(|room| room.is_held(&user)) {
+                    return Ok(None);
+                }
+                let is_live = room.is_some();
                 let record = self.store.read(move |store| store.membership(&user, &id)).await?;
                 // Anybody can send an invite. It opens a room that we are in once the room has it.
                 let record = record.filter(|record| !is_live || record.outside.is_none());
@@ -149,8 +153,11 @@ impl Directory {
                 // A join that was accepted under partial state may be false, and opens nothing.
                 let room = self.live_room(id).filter(|room| !room.status().state.is_partial());
                 let Some(room) = room else { return Ok(None) };
-                let on_server = room.read(move |view| view.status().state.known_on(view, &server));
-                let members = on_server.await?;
+                let on_server = room.read(move |view| match view.restricts_server(&server)? {
+                    true => Ok(None),
+                    false => view.status().state.known_on(view, &server).map(Some),
+                });
+                let Some(members) = on_server.await? else { return Ok(None) };
                 let invited = (members.invited > 0).then_some(Membership::Invite);
                 Ok((members.joined > 0).then_some(Membership::Join).or(invited))
             }

@@ -7,11 +7,8 @@ use serde::Serialize;
 use wade_edus::{Edu, EduQueue};
 use wade_graph::{Lookup, Membership, Slot};
 use wade_http::{MatrixError, Result};
-use wade_rooms::{Room, Rooms, Status, View};
+use wade_rooms::{Room, Rooms, View};
 use wade_store::{Batch, receipts::Receipt, seen_users::SeenUser};
-
-/// An EDU cannot be relayed, so beyond this many other servers it goes to none (ruling 12).
-const MAX_SERVERS: usize = 100;
 
 #[derive(Clone)]
 pub(crate) struct Sharing {
@@ -34,8 +31,9 @@ impl Sharing {
 
     /// The room, if one of our users is in it.
     pub(crate) async fn joined_room(&self, id: &RoomId, user: &UserId) -> Result<Room> {
+        self.rooms.check_not_lost(id, Some(user))?;
         let (room, user) = (self.rooms.get(id).ok_or_else(not_in_room)?, user.to_owned());
-        room.read(move |view| view.is_joined(&user)).await?.then_some(room).ok_or_else(not_in_room)
+        room.read(move |view| view.admits(&user)).await?.then_some(room).ok_or_else(not_in_room)
     }
 
     /// The room, if `origin` may speak in it for `user`.
@@ -59,12 +57,16 @@ impl Sharing {
         self.rooms.is_stranger(server)
     }
 
-    /// The small rooms that another server's user is in. This blocks.
+    /// The small rooms that another server's user is known to be in. This blocks.
     pub(crate) fn small_rooms_of(&self, user: &UserId) -> Result<Vec<OwnedRoomId>> {
         let mut ids = Vec::new();
         for room in self.rooms.shared_with(user.server_name()) {
             let view = room.view();
-            if is_remote_member(&view, user)? && is_small(view.status()) {
+            // That a partial state may omit them makes them no member.
+            if view.status().is_small()
+                && is_remote_member(&view, user)?
+                && view.has_as_member(user)? == Some(true)
+            {
                 ids.push(room.id().to_owned());
             }
         }
@@ -106,10 +108,7 @@ impl Sharing {
     ) -> BTreeSet<OwnedServerName> {
         let mut servers = BTreeSet::new();
         let statuses = rooms.into_iter().filter_map(|id| Some(self.rooms.get(id)?.status()));
-        for status in statuses.filter(is_small) {
-            let allowed = status.destinations.servers().filter(|name| status.acl.allows(name));
-            servers.extend(allowed.cloned());
-        }
+        statuses.for_each(|status| servers.extend(status.edu_readers().cloned()));
         servers
     }
 }
@@ -119,15 +118,12 @@ pub(crate) fn require_own_user(origin: &ServerName, user: &UserId) -> Result<()>
     is_own.then_some(()).ok_or_else(|| MatrixError::forbidden("That is another server's user"))
 }
 
-fn is_small(status: &Status) -> bool {
-    status.destinations.servers().nth(MAX_SERVERS).is_none()
-}
-
 /// The room's ACL applies to these EDUs too (Server-Server API, "Server Access Control Lists").
 /// A partial state may omit the user, and then it is enough that their server is in the room.
 pub(crate) fn is_remote_member(view: &View, user: &UserId) -> wade_rooms::Result<bool> {
     Ok(view.status().is_live()
         && view.is_open_to(user.server_name())?
+        && !view.restricts(user)?
         && match view.lookup(view.status().state, Slot::member(user))? {
             Lookup::Unknown => true,
             known => known.found().is_some_and(|entry| entry.membership == Some(Membership::Join)),

@@ -49,7 +49,10 @@ impl From<Error> for Denial {
             Error::Busy | Error::CatchingUp => {
                 MatrixError::limit_exceeded(std::time::Duration::from_secs(1))
             }
-            Error::Policy(_) | Error::ClockWentBack | Error::UnfetchedAbsence => error.into(),
+            Error::Policy(_)
+            | Error::Restricted
+            | Error::ClockWentBack
+            | Error::UnfetchedAbsence => error.into(),
             Error::Store(error) => MatrixError::internal(error),
         })
     }
@@ -85,7 +88,7 @@ pub(crate) async fn read_until_removal<T: Send + 'static>(
     read: impl FnOnce(&View, &ServerName, Option<Removal>) -> Result<T> + Send + 'static,
 ) -> Result<T> {
     let read = move |view: &View, server: &ServerName| match view.access(server)? {
-        Access::Member => read(view, server, None),
+        Access::Member | Access::Restricted => read(view, server, None),
         Access::Removed(removal) => read(view, server, Some(removal)),
         access => Err(refusal(view, &access)),
     };
@@ -139,6 +142,7 @@ async fn read_as_anyone<T: Send + 'static>(
 fn refusal(view: &View, access: &Access) -> Denial {
     match access {
         Access::Denied => banned(),
+        Access::Restricted => Error::Restricted.into(),
         _ if view.status().state.is_partial() => Error::PartialState.into(),
         _ => not_a_member(),
     }

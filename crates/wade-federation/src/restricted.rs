@@ -52,9 +52,10 @@ pub(super) async fn entitlement(rooms: &Rooms, room: &Room, user: &UserId) -> Re
             continue;
         };
         let user = user.to_owned();
-        let membership = other.read(move |view| view.status().state.known_membership(view, &user));
-        if membership.await? == Some(Membership::Join) {
-            return Ok(Entitlement::OnOurWord);
+        match other.read(move |view| view.has_as_member(&user)).await? {
+            Some(true) => return Ok(Entitlement::OnOurWord),
+            Some(false) => {}
+            None => is_certain = false,
         }
     }
     Err(if is_certain {
@@ -126,6 +127,7 @@ async fn authoriser(room: &Room, us: &ServerName) -> Result<OwnedUserId> {
             if entry.membership == Some(Membership::Join)
                 && let Some(user) = view.event(entry.event)?.target()
                 && levels.may_invite(view.version(), user)
+                && !view.status().is_held(user)
             {
                 return Ok(user.to_owned());
             }

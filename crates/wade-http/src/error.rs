@@ -167,6 +167,7 @@ impl From<wade_rooms::Error> for MatrixError {
             Error::Malformed(_) | Error::Invalid(_) => Self::bad_json(error),
             Error::PartialState => later("ORG.RIVERBENDCOMMONS.PARTIAL_STATE".into(), error),
             Error::CatchingUp => later("ORG.RIVERBENDCOMMONS.CATCHING_UP".into(), error),
+            Error::Restricted => later("ORG.RIVERBENDCOMMONS.RESTRICTED".into(), error),
             Error::Lacks(_) | Error::Busy | Error::ClockWentBack | Error::UnfetchedAbsence => {
                 later(ErrorCode::Unknown, error)
             }

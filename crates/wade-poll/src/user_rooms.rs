@@ -1,6 +1,8 @@
 //! The rooms that a user has to do with. They are read once, and kept until a membership changes.
 
-use ruma::{OwnedRoomId, RoomId, UserId};
+use std::sync::Arc;
+
+use ruma::{OwnedRoomId, OwnedUserId, RoomId, UserId};
 use wade_graph::Membership;
 use wade_rooms::{MembershipRecord, Outside, Result, Room, Rooms};
 use wade_store::{
@@ -54,6 +56,7 @@ impl RoomsById {
 }
 
 pub struct UserRoom {
+    user: Arc<OwnedUserId>,
     pub record: MembershipRecord,
     pub source: Source,
     /// The room, if we hold it. The user may have been in it before a membership from outside.
@@ -78,7 +81,7 @@ impl UserRooms {
         user: &UserId,
     ) -> Result<Option<Self>> {
         let read_at = store.changes().head();
-        let mut all = Vec::new();
+        let (mut all, owner) = (Vec::new(), Arc::new(user.to_owned()));
         for mut record in store.memberships(user)? {
             let graph = rooms.get(&record.room_id);
             let is_excess_invite = invite_rate.holds_back(store, user, &record)?;
@@ -87,7 +90,7 @@ impl UserRooms {
                 (None, Some(room)) => Source::Graph(room),
                 (None, None) => return Ok(None),
             };
-            all.push(UserRoom { record, source, graph, is_excess_invite });
+            all.push(UserRoom { user: owner.clone(), record, source, graph, is_excess_invite });
         }
         let by_id = RoomsById::new(all);
         let newest = by_id.values().map(|room| room.record.position).max().unwrap_or_default();
@@ -127,14 +130,24 @@ impl UserRooms {
 }
 
 impl UserRoom {
+    pub fn user(&self) -> &UserId {
+        &self.user
+    }
+
+    /// Whether clients list the room as joined. That gives no right.
     pub fn is_joined(&self) -> bool {
         self.record.membership == Membership::Join
     }
 
-    /// The room, if the user is in it.
+    /// Whether the user is in the room, and may hear what goes on there now.
+    pub fn is_admitted(&self) -> bool {
+        self.joined().is_some()
+    }
+
+    /// The room, if the user [is admitted](Self::is_admitted).
     pub fn joined(&self) -> Option<&Room> {
         match &self.source {
-            Source::Graph(room) if self.is_joined() => Some(room),
+            Source::Graph(room) if self.is_joined() && !room.is_held(&self.user) => Some(room),
             _ => None,
         }
     }

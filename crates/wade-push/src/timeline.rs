@@ -47,7 +47,10 @@ pub(crate) struct TimelineEvent {
 impl TimelineEvent {
     /// For a user who is in the room. An event can arrive after their join and be from before it.
     pub(crate) fn is_visible_to(&self, view: &View, user: &UserId) -> Result<bool> {
-        self.restricted.as_ref().map_or(Ok(true), |it| view.user_may_see(user, LogIndex::MAX, it))
+        match &self.restricted {
+            Some(entry) => view.user_may_see(user, LogIndex::MAX, entry),
+            None => Ok(!view.is_held_before(user, self.log_index)),
+        }
     }
 }
 

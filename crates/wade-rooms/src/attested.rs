@@ -3,11 +3,15 @@
 //! No key verifies them, or they are in a told state that the witness disputes. They may well be part of the true
 //! state. So they open nothing, and close whatever they would close if they counted.
 
-use std::collections::BTreeSet;
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, HashSet},
+    sync::Arc,
+};
 
-use ruma::{OwnedServerName, ServerName, events::StateEventType};
+use ruma::{EventId, OwnedServerName, ServerName, events::StateEventType};
 use serde::{Deserialize, Serialize};
-use wade_graph::{EventHash, Pdu, Prefix, Slot};
+use wade_graph::{Event, EventHash, Graph, Membership, Pdu, Prefix, Slot, State};
 use wade_store::rooms::LogIndex;
 
 use crate::restrictions::Restriction;
@@ -136,9 +140,79 @@ impl Attested {
         }
     }
 
+    /// The restrictions of a `kind` that `state` has not replaced.
+    pub(crate) fn standing_in<G: Graph>(
+        &self,
+        graph: &G,
+        state: State,
+        kind: StateEventType,
+    ) -> Result<Vec<&AttestedChange>, G::Error> {
+        let mut standing = Vec::new();
+        if self.closes_anything() {
+            for change in self.in_slot(Slot::of(kind)) {
+                standing.extend((!is_replaced_in(graph, state, &change.event)?).then_some(change));
+            }
+        }
+        Ok(standing)
+    }
+
+    /// The leaves and bans in `slot` that its `line` of member events has not undone.
+    pub(crate) fn removals_after(&self, slot: Slot, line: &[Arc<Event>]) -> Vec<&AttestedChange> {
+        let mut removals = Vec::from_iter(self.in_slot(slot));
+        if !removals.is_empty() {
+            let standing = not_undone_by(line, removals.iter().map(|it| &it.event).collect());
+            removals.retain(|it| standing.contains(&it.event.hash()));
+        }
+        removals
+    }
+
     fn from(&self, first: Slot) -> impl Iterator<Item = &AttestedChange> {
         self.all.range((first, EventHash([0; 32]))..).map(|(_, change)| change)
     }
+}
+
+/// A setting does not cite the one that it replaces, so only the depths that moderators gave them can tell.
+pub(crate) fn is_replaced_in<G: Graph>(
+    graph: &G,
+    state: State,
+    change: &Pdu,
+) -> Result<bool, G::Error> {
+    let entry = change.slot().map(|slot| state.event(graph, slot)).transpose()?;
+    Ok(entry.flatten().is_some_and(|it| it.depth() > change.depth()))
+}
+
+/// Those of a user's leaves and bans that their `line` of member events has not undone.
+pub(crate) fn not_undone_by(line: &[Arc<Event>], mut removals: Vec<&Pdu>) -> HashSet<EventHash> {
+    removals.sort_by_key(|it| Reverse(it.depth()));
+    let last_moderated = last_moderated(line);
+    // Only another user can replace a ban. An unban may have no key either.
+    let mut cited: HashSet<(&EventId, bool)> = HashSet::new();
+    for member in line {
+        cited.extend(member.auth_events().iter().map(|id| (&**id, is_anothers(member))));
+    }
+    let mut standing = HashSet::new();
+    for event in removals {
+        if last_moderated > Some(event.depth())
+            || cited.contains(&(event.id(), true))
+            || cited.contains(&(event.id(), false)) && event.membership() != Some(Membership::Ban)
+            || line.iter().any(|it| it.hash() == event.hash())
+        {
+            cited.extend(event.auth_events().iter().map(|id| (&**id, is_anothers(event))));
+        } else {
+            standing.insert(event.hash());
+        }
+    }
+    standing
+}
+
+/// The depth of the last kick, ban or unban in a user's `line` of member events.
+pub(crate) fn last_moderated(line: &[Arc<Event>]) -> Option<u64> {
+    let moderated = line.iter().filter(|it| is_anothers(it) && Restriction::of(it).is_some());
+    moderated.map(|it| it.depth()).max()
+}
+
+fn is_anothers(member: &Pdu) -> bool {
+    member.target() != Some(member.sender())
 }
 
 fn is_restriction(change: &&AttestedChange) -> bool {

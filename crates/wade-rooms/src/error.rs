@@ -28,6 +28,9 @@ pub enum Error {
         "this may have been redacted while the server was out of the room, which it is finding out"
     )]
     UnfetchedAbsence,
+    /// Not a refusal: ask again once a kick, a ban or a stricter setting has its verdict (ruling 37).
+    #[error("the room may no longer allow this, which this server is finding out")]
+    Restricted,
     /// Not a refusal: ask again once the clock has been corrected, or has caught up.
     #[error("this server's clock is over a day behind the event that this would replace")]
     ClockWentBack,

@@ -39,6 +39,7 @@ mod expiry;
 mod export;
 mod fair_list;
 mod full_state;
+mod gate;
 mod guesses;
 mod history_end;
 mod history_gap;
@@ -106,6 +107,7 @@ pub use self::{
     },
     error::{Error, PolicyRefusal, Result},
     expiry::Sweep,
+    gate::MOST_SERVERS_FOR_EDUS,
     guesses::Guesses,
     history_end::HistoryEnd,
     history_gap::Gap,

@@ -24,6 +24,8 @@ pub(crate) struct Restrictions {
     pub(crate) rejected: Unsettled,
     /// The removals of our users that a witness has [reported](ReportedRemoval) from a gap.
     pub(crate) reported: Unsettled,
+    /// Those of them that have no verdict yet, from a gap that is still being filled.
+    pub(crate) awaited: Unsettled,
 }
 
 /// A witness's word that one of our users is out, by an event that we may be far from having.
@@ -56,9 +58,26 @@ pub(crate) struct Restriction {
     pub(crate) event: EventHash,
 }
 
-/// Restrictions that have no final verdict. An ACL is kept whole, since it may not be stored yet.
+/// Restrictions that have no final verdict.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Unsettled(imbl::OrdMap<Restriction, Option<Arc<Pdu>>>);
+pub(crate) struct Unsettled(imbl::OrdMap<Restriction, Kept>);
+
+/// What is kept of a restriction's event, which may not be stored yet.
+#[derive(Clone, Debug)]
+enum Kept {
+    /// We have only heard of it.
+    Nothing,
+    Removal(Remover),
+    Setting(Arc<Pdu>),
+}
+
+/// Who has sent a leave or a ban, and where in the graph.
+#[derive(Clone, Debug)]
+pub(crate) struct Remover {
+    pub(crate) sender: OwnedUserId,
+    pub(crate) depth: u64,
+    pub(crate) is_ban: bool,
+}
 
 impl Restriction {
     pub(crate) fn removal(member: Slot, event: EventHash) -> Self {
@@ -86,24 +105,45 @@ impl Restrictions {
         [&self.rejected, &self.waiting, &self.reported]
     }
 
+    /// Those whose verdict is open, for the [gate](crate::gate).
+    pub(crate) fn undecided(&self) -> [&Unsettled; 3] {
+        [&self.rejected, &self.waiting, &self.awaited]
+    }
+
+    /// Whether nothing [undecided](Self::undecided) has changed since `self` was cloned from `now`.
+    pub(crate) fn is_same_as(&self, now: &Self) -> bool {
+        self.undecided().iter().zip(now.undecided()).all(|(a, b)| a.0.ptr_eq(&b.0))
+    }
+
     pub(crate) fn may_close_the_room(&self) -> bool {
         !self.stricter_settings.is_empty() || self.unsettled().iter().any(|it| it.has_a_closing())
     }
 }
 
 impl Unsettled {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub(crate) fn contains(&self, restriction: Restriction) -> bool {
         self.0.contains_key(&restriction)
     }
 
     pub(crate) fn insert(&mut self, restriction: Restriction, event: &Pdu) {
-        let acl = (restriction.target == Target::Servers).then(|| Arc::new(event.clone()));
-        self.0.insert(restriction, acl);
+        let kept = match restriction.target {
+            Target::User(..) => Kept::Removal(Remover {
+                sender: event.sender().to_owned(),
+                depth: event.depth(),
+                is_ban: event.membership() == Some(Membership::Ban),
+            }),
+            Target::Newcomers | Target::Servers => Kept::Setting(Arc::new(event.clone())),
+        };
+        self.0.insert(restriction, kept);
     }
 
-    /// For one that is no ACL. Says whether it is new.
+    /// For a removal that we have only heard of. Says whether it is new.
     pub(crate) fn insert_unseen(&mut self, restriction: Restriction) -> bool {
-        !self.contains(restriction) && self.0.insert(restriction, None).is_none()
+        !self.contains(restriction) && self.0.insert(restriction, Kept::Nothing).is_none()
     }
 
     pub(crate) fn remove(&mut self, restriction: Restriction) {
@@ -122,13 +162,36 @@ impl Unsettled {
     }
 
     pub(crate) fn acls(&self) -> impl Iterator<Item = &Arc<Pdu>> {
-        self.aimed_at(Target::Servers, Target::Servers).filter_map(|(_, acl)| acl.as_ref())
+        self.settings_from(Target::Servers)
+    }
+
+    /// The ACLs, join rules and history visibilities.
+    pub(crate) fn settings(&self) -> impl Iterator<Item = &Arc<Pdu>> {
+        self.settings_from(Target::Newcomers)
+    }
+
+    fn settings_from(&self, first: Target) -> impl Iterator<Item = &Arc<Pdu>> {
+        self.aimed_at(first, Target::Servers).filter_map(|(_, kept)| match kept {
+            Kept::Setting(event) => Some(event),
+            Kept::Nothing | Kept::Removal(_) => None,
+        })
     }
 
     /// The leaves and bans of the user whose membership is in `slot`.
     pub(crate) fn removals_in(&self, slot: Slot) -> impl Iterator<Item = EventHash> {
+        self.removers_in(slot).map(|(removal, _)| removal)
+    }
+
+    /// The same, each with its sender if we hold it.
+    pub(crate) fn removers_in(
+        &self,
+        slot: Slot,
+    ) -> impl Iterator<Item = (EventHash, Option<&Remover>)> {
         let user = Target::User(slot.server(), slot);
-        self.aimed_at(user, user).map(|(removal, _)| removal.event)
+        self.aimed_at(user, user).map(|(removal, kept)| match kept {
+            Kept::Removal(remover) => (removal.event, Some(remover)),
+            Kept::Nothing | Kept::Setting(_) => (removal.event, None),
+        })
     }
 
     pub(crate) fn has_a_removal_on(&self, server: &ServerName) -> bool {
@@ -148,11 +211,7 @@ impl Unsettled {
         })
     }
 
-    fn aimed_at(
-        &self,
-        first: Target,
-        last: Target,
-    ) -> impl Iterator<Item = (&Restriction, &Option<Arc<Pdu>>)> {
+    fn aimed_at(&self, first: Target, last: Target) -> impl Iterator<Item = (&Restriction, &Kept)> {
         let bound = |target, byte| Restriction { target, event: EventHash([byte; 32]) };
         self.0.range(bound(first, 0)..=bound(last, u8::MAX))
     }

@@ -171,6 +171,16 @@ impl Room {
         View::new(self.cache.clone(), self.status(), current_until)
     }
 
+    /// See [`Status::is_held`].
+    pub fn is_held(&self, user: &ruma::UserId) -> bool {
+        self.status.borrow().is_held(user)
+    }
+
+    /// Whether [`View::position_for`] may be of any effect for `user`.
+    pub fn was_ever_held(&self, user: &ruma::UserId) -> bool {
+        !self.status.borrow().holds.of(user).is_empty()
+    }
+
     /// Runs `read` away from the async threads.
     pub async fn read<T: Send + 'static, E: From<wade_store::Error> + Send + 'static>(
         &self,

@@ -110,6 +110,8 @@ pub struct Status {
     /// The state is full, but some witness has yet to be heard on the state at our join. That may lack
     /// a ban or a stricter history visibility, so we let no server in, and share no history.
     pub awaits_witnesses: bool,
+    /// See [`crate::Room::set_awaits_second_list`].
+    pub awaits_second_list: bool,
     /// The participations whose history must be [backfilled](crate::Room::backfill) though no user
     /// asks for it, latest first. A branch that we are owed may have forked before any of our joins.
     pub to_backfill: Vec<u32>,
@@ -118,6 +120,9 @@ pub struct Status {
     pub(crate) power_to_prove: Arc<BTreeSet<EventIndex>>,
     pub(crate) restrictions: crate::restrictions::Restrictions,
     pub attested: crate::Attested,
+    pub(crate) holds: crate::gate::Holds,
+    /// Those that the gate keeps out, if the room [is small](Self::is_small).
+    pub(crate) restricted_servers: Arc<BTreeSet<OwnedServerName>>,
     pub(crate) seals: crate::seal::Seals,
     /// How many events wait for others.
     pub pending: usize,

@@ -167,6 +167,9 @@ fn listed(
         return Ok(None);
     }
     let viewer = Viewer::joined(view, session.clone(), notifications.ignored_by(user)?);
+    if !viewer.may_see(&entry)? {
+        return Ok(None);
+    }
     Ok(Some(Listed {
         room_id: room.id().to_owned(),
         event: Event::Held(viewer.present(entry.event, Context::Alone)?.into()),

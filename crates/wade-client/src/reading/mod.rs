@@ -24,7 +24,7 @@ pub(crate) use self::{
     listing::{JoinedMembers, Listing, stream},
     page::{Page, Scan},
     prev_batch::PrevBatch,
-    since::{Since, is_followed_until},
+    since::{Since, is_followed_until, moment_for},
     token::{Bookmark, Token},
     unsent::Unsent,
     viewer::{DELAYED_SCOPE, Viewer},

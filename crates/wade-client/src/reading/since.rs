@@ -10,7 +10,7 @@ use ruma::UserId;
 use wade_graph::Membership;
 use wade_http::MatrixError;
 use wade_rooms::{LogIndex, Mark, Result, View};
-use wade_store::{Loss, Store, StreamPosition, change_index::MemoryPosition};
+use wade_store::{Loss, Moment, Store, StreamPosition, change_index::MemoryPosition};
 
 use super::{Flagged, Token, Unsent};
 
@@ -91,6 +91,10 @@ impl Since {
     /// How far the client is sure to have followed one room.
     pub(crate) fn in_room(&self, view: &View, user: &UserId) -> Result<Token> {
         let token = self.untold_loss(view)?.map_or(self.token, |loss| shared(loss, view.store()));
+        let token = match token {
+            Token::Stream(it, memory) => Token::Stream(moment_for(view, user, it)?, memory),
+            token => token,
+        };
         let (Token::Stream(moment, memory), Some(until)) = (token, self.lazy_until) else {
             return Ok(token);
         };
@@ -125,6 +129,12 @@ pub(crate) fn is_followed_until(
         && shown.state.known_membership(view, user)? == Some(Membership::Join)
         // A departure is never held back.
         && left.is_none_or(|left| left.log_end <= shown.log_end || left.log_end > held.log_end))
+}
+
+/// See [`View::position_for`].
+pub(crate) fn moment_for(view: &View, user: &UserId, moment: Moment) -> Result<Moment> {
+    let position = view.position_for(user, moment.position)?;
+    Ok(if position == moment.position { moment } else { view.store().moment(position) })
 }
 
 fn shared(loss: Loss, store: &Store) -> Token {

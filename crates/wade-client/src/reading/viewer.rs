@@ -86,12 +86,15 @@ impl Viewer {
         Self { sees_erased: true, ..self.clone().ignoring_nobody() }
     }
 
-    /// How far the user may read: to the present, to where they left, or not at all.
+    /// How far the user may read: to the present, to where they left or are held, or not at all.
     pub(crate) fn reach(&self) -> Result<Option<Mark>> {
         // A sync may have shown what is on disk before the view's status had it.
-        let Some(now) = self.view.mark(StreamPosition(u64::MAX))? else { return Ok(None) };
+        let now = self.view.mark_for(&self.session.user_id, StreamPosition(u64::MAX))?;
+        let Some(now) = now else { return Ok(None) };
         let visibility = HistoryVisibility::in_state(&self.view, now.state)?;
-        if self.joined_until == LogIndex::MAX || visibility == HistoryVisibility::WorldReadable {
+        if self.is_joined()
+            || visibility == HistoryVisibility::WorldReadable && !self.view.may_be_closed()?
+        {
             return Ok(Some(now));
         }
         let record = self.view.membership(&self.session.user_id)?;

@@ -283,7 +283,7 @@ pub(crate) async fn list(
     let room = find(&rooms, &request.room_id).await?;
     room.read(move |view| {
         let visibility = HistoryVisibility::in_state(view, view.status().state)?;
-        if visibility != HistoryVisibility::WorldReadable && !view.is_joined(&session.user_id)? {
+        if visibility != HistoryVisibility::WorldReadable && !view.admits(&session.user_id)? {
             return Err(not_in_room());
         }
         Ok(list::Response::new(store.aliases_of(&request.room_id)?))

@@ -52,6 +52,7 @@ pub(crate) async fn event(
     session: Session,
     request: event::Request,
 ) -> Result<Json<ClientEvent>> {
+    rooms.check_not_lost(&request.room_id, Some(&session.user_id))?;
     let room = rooms.caught_up(&request.room_id).await.ok_or_else(no_such_event)?;
     absences::fetch_over_event(&remote, &room, &session, &request.event_id).await?;
     indexer.catch_up(&room).await;

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use wade_federation::{AUTHORISER, Leaving, Remote, unsettled_rooms_that_admit, vouch_for};
 use wade_graph::{Draft, Membership, Slot};
 use wade_http::{MatrixError, Result};
-use wade_rooms::{MembershipRecord, Room, Rooms, SendCondition, View};
+use wade_rooms::{Error, MembershipRecord, Room, Rooms, SendCondition, View};
 use wade_store::{Batch, Store, accounts::Profile};
 use wade_tasks::{joined, spawn};
 
@@ -129,7 +129,13 @@ impl Memberships {
         }
         let room = room.filter(|room| room.status().is_live());
         let record = self.record(id, user).await?;
+        let mut is_in_doubt = false;
+        if let Some(room) = room.as_ref().filter(|it| it.watch().borrow().may_restrict()) {
+            let user = user.to_owned();
+            is_in_doubt = room.read(move |view| view.may_refuse(&user)).await?;
+        }
         match record.as_ref().map(|record| record.membership) {
+            Some(Membership::Join) if is_in_doubt => return Err(Error::Restricted.into()),
             Some(Membership::Join) => return Ok(()),
             // Otherwise we may not have heard of an unban.
             Some(Membership::Ban) if room.as_ref().is_some_and(is_resident) => {
@@ -150,8 +156,8 @@ impl Memberships {
             }
             via = self.remote.residents_among(room, via).await?;
         }
-        if let Some(room) =
-            room.filter(|room| is_resident(room) && !invite_is_ahead && !is_deserted)
+        if let Some(room) = room
+            .filter(|room| is_resident(room) && !invite_is_ahead && !is_deserted && !is_in_doubt)
         {
             let unsettled = unsettled_rooms_that_admit(&self.rooms, &room, user).await?;
             let has_peers = room.status().destinations.servers().next().is_some();

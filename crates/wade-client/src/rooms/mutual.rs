@@ -30,7 +30,9 @@ pub(crate) async fn mutual_rooms(
     }
     let (slot, mut joined, mut answer) = (Slot::member(&other), Vec::new(), json!({}));
     for id in memberships.joined_rooms(&session.user_id).await? {
-        let Some(room) = rooms.get(&id) else { continue };
+        let Some(room) = rooms.get(&id).filter(|it| !it.is_held(&session.user_id)) else {
+            continue;
+        };
         let state = room.status().state;
         if let Lookup::Found(entry) = room.read(move |view| view.lookup(state, slot)).await?
             && entry.membership == Some(Membership::Join)

@@ -88,7 +88,7 @@ impl StateWait {
     pub(super) async fn require_joined(self, room: &Room, user: &UserId) -> Result<()> {
         self.recognize(room, user).await?;
         let user = user.to_owned();
-        room.read(move |view| view.is_joined(&user)).await?.then_some(()).ok_or_else(not_in_room)
+        room.read(move |view| view.admits(&user)).await?.then_some(()).ok_or_else(not_in_room)
     }
 
     /// One of our own users of whom we have no record may have joined before we lost our disk,
@@ -160,6 +160,11 @@ impl StateWait {
             }
             Err(Error::CatchingUp) => {
                 self.until_caught_up(room).await?;
+                Ok(room.send(draft, transaction).await?)
+            }
+            Err(Error::Restricted) => {
+                let is_decided = room.until(|status| !status.is_held(&draft.sender));
+                timeout(self.0.min(RECOVERY), is_decided).await.map_err(|_| Error::Restricted)?;
                 Ok(room.send(draft, transaction).await?)
             }
             sent => Ok(sent?),

@@ -36,7 +36,7 @@ pub(super) fn answer(
     sent: &mut SentMembers,
 ) -> Result<Response> {
     let (user, since, changed) = (&ask.session.user_id, ask.position(), &snapshot.changed);
-    let is_joined = |id: &RoomId| snapshot.rooms.by_id.get(id).is_some_and(UserRoom::is_joined);
+    let is_joined = |id: &RoomId| snapshot.rooms.by_id.get(id).is_some_and(UserRoom::is_admitted);
     // A client may have account data from the lost time, which all that we have replaces.
     let of_user = if ask.is_lost() { Kinds::ALL } else { changed.user };
     let answer = Answer {
@@ -176,7 +176,7 @@ impl<'a> Answer<'a> {
             }
             let is_behind = ask.is_lost() || ask.position() != self.ask.position();
             let extras = |is_new| {
-                let mut extras = self.extras(id, is_new || is_behind)?;
+                let mut extras = self.extras(room, is_new || is_behind)?;
                 extras.is_due |= due.contains(id);
                 Ok(extras)
             };
@@ -191,7 +191,10 @@ impl<'a> Answer<'a> {
         Ok(visited.into_iter().flatten().map(keep_sent).collect())
     }
 
-    fn extras(&self, id: &RoomId, is_new: bool) -> Result<Extras> {
+    fn extras(&self, room: &UserRoom, is_new: bool) -> Result<Extras> {
+        let (id, is_admitted) = (&*room.record.room_id, room.is_admitted());
+        // A held room seems to be behind at each sync.
+        let is_new = is_new && (is_admitted || self.ask.since.is_none());
         let (store, user, filter) = (self.store, &self.ask.session.user_id, &self.ask.filter.room);
         let (account_data, mut receipts) = match is_new {
             true => {
@@ -199,13 +202,16 @@ impl<'a> Answer<'a> {
             }
             false => (self.account_data.changes_in(id), self.receipts.changes_in(id)),
         };
-        receipts.retain(|receipt| !self.ignored.contains(&receipt.user_id));
+        receipts.retain(|it| {
+            !self.ignored.contains(&it.user_id) && (is_admitted || it.user_id == *user)
+        });
         let receipts =
             self.sources.receipts.without_invented(receipts, self.snapshot.now.position)?;
         let has_new_counts = self.account_data.changes_counts()
             || receipts.iter().any(|receipt| receipt.user_id == *user);
         let changed = self.snapshot.changed.in_room(id);
         let typing = typing::event(&self.sources.typing, id, changed, is_new, &self.ignored);
+        let typing = typing.filter(|_| is_admitted);
         let ephemeral =
             typing.into_iter().chain(receipts::events(receipts).into_iter().flatten()).collect();
         Ok(Extras {

@@ -1,20 +1,41 @@
 //! A partial room that a client followed lazily, until it asked for all members.
 //!
-//! The room is held back from then on (ruling 7), while the client's token moves on.
+//! The room is held back from then on (ruling 7), while the client's token moves on. So is one that its user
+//! may have been put out of (ruling 37).
 
 use std::borrow::Cow;
 
 use wade_poll::UserRoom;
 use wade_rooms::Result;
-use wade_store::change_index::Cursor;
+use wade_store::{Moment, change_index::Cursor};
 
 use super::{Ask, update::has_moved};
-use crate::reading::is_followed_until;
+use crate::reading::{is_followed_until, moment_for};
 
 impl Ask {
     pub(super) fn held_back_by_synapse_after(&self) -> Option<u64> {
         self.unsent.full_rooms_after.filter(|_| !self.is_lazy())
     }
+}
+
+/// Takes `ask` and `now` back to where the room has stood for the user, if they were [held](wade_rooms::View::position_for).
+pub(super) fn apply_holds<'a>(
+    ask: &'a Ask,
+    room: &UserRoom,
+    now: Moment,
+) -> Result<(Cow<'a, Ask>, Moment)> {
+    let (user, mut ask) = (&ask.session.user_id, Cow::Borrowed(ask));
+    let Some(graph) = room.graph.as_ref().filter(|it| it.was_ever_held(user)) else {
+        return Ok((ask, now));
+    };
+    let view = graph.view();
+    if let Some(since) = ask.position()
+        && let position = view.position_for(user, since)?
+        && position != since
+    {
+        ask.to_mut().since = Some(Cursor { position, ..Cursor::default() });
+    }
+    Ok((ask, moment_for(&view, user, now)?))
 }
 
 /// Takes `ask` back to the client's last lazy answer, if it has heard nothing of the room since.

@@ -37,7 +37,7 @@ impl<'p> PresenceUpdate<'p> {
             None => drop(users.insert(user.clone())),
             Some(since) => {
                 if changed.rooms.values().chain([&changed.user]).any(|it| it.has(Kind::Presence)) {
-                    let is_shared = |id: &_| rooms.by_id.get(id).is_some_and(UserRoom::is_joined);
+                    let is_shared = |id: &_| rooms.by_id.get(id).is_some_and(UserRoom::is_admitted);
                     users.extend(presence.changed_users(user, since, is_shared));
                 }
             }

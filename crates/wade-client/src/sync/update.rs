@@ -8,7 +8,7 @@ use wade_rooms::{Mark, MembershipRecord, Result, View};
 use wade_store::{Moment, StreamPosition};
 
 use super::{
-    Ask, hidden_stay, outside,
+    Ask, held_back, hidden_stay, outside,
     response::{Extras, RawFields, RoomEntry},
     room::{self, Joined},
     sent_members::SentInRoom,
@@ -43,12 +43,14 @@ impl RoomUpdate {
         extras: impl FnOnce(bool) -> Result<Extras>,
     ) -> Result<Option<Self>> {
         let user = &ask.session.user_id;
-        if let Some(view) = hidden_stay::after(room, user, ask.position())? {
+        let (token, (ask, now)) = (ask.position(), held_back::apply_holds(ask, room, now)?);
+        let ask = &*ask;
+        if let Some(view) = hidden_stay::after(room, user, token)? {
             *sent = SentInRoom::default();
             let until_then = MembershipRecord { event_id: None, ..record.clone() };
             return Ok(Some(Self::LeftMeanwhile(room::left(&view, ask, &until_then, now)?.into())));
         }
-        let is_news = has_moved(record, ask.position())
+        let is_news = has_moved(record, token)
             || hidden_stay::after(room, user, ask.unsent.memberships_after)?.is_some();
         if !is_news && !is_due(room, ask)? && !owes_notice(room, ask, now)?
             || is_ignored_invite(room, ignored)?
@@ -68,7 +70,10 @@ impl RoomUpdate {
                     return Ok(left.map(|entry| Self::Left(entry.into())));
                 };
                 let (is_new, end) = (joined.is_new(), joined.end());
-                let Some(entry) = joined.entry(extras(is_new)?, sent)? else { return Ok(None) };
+                let Some(entry) = joined.entry(extras(is_new || ask.position() != token)?, sent)?
+                else {
+                    return Ok(None);
+                };
                 Self::Joined(Box::new(JoinedUpdate { entry, view, end, is_new }))
             }
             (_, Source::Graph(room)) => {

@@ -11,6 +11,8 @@ use wade_rooms::{OutboxIndex, Status};
 /// How sure we are of a room's state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Certainty {
+    /// No witness has yet said which servers are in the room.
+    Unlisted,
     Partial,
     Unwitnessed,
     /// Witnesses have restrictions that we cannot count. So many others have been lifted.
@@ -22,6 +24,7 @@ pub(super) enum Certainty {
 impl Certainty {
     pub(super) fn of(status: &Status) -> Self {
         match (status.state.is_partial(), status.is_unwitnessed()) {
+            (_, true) if status.awaits_second_list => Self::Unlisted,
             (true, _) => Self::Partial,
             (false, true) => Self::Unwitnessed,
             _ if status.attested.closes_anything() => Self::Attested(status.attested.lifted()),

@@ -23,6 +23,7 @@ use super::{
     merge,
     overlooked_heads::find_overlooked_heads,
     round::{PushedTips, Round},
+    who_is_out::ask_while_events_are_missing,
 };
 use crate::transaction::MAX_PDUS;
 
@@ -51,6 +52,7 @@ impl Driver {
         spawn_worker("merging crowds", merge::merge_crowds(room.clone()));
         spawn_worker("keys of forgeries", seek_keys_of_forgeries(room.clone(), shared.clone()));
         spawn_worker("overlooked heads", find_overlooked_heads(room.clone(), shared.clone()));
+        spawn_worker("who is out", ask_while_events_are_missing(room.clone(), shared.clone()));
         let driver = Self {
             room,
             shared,

@@ -16,14 +16,14 @@ use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedServerNam
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::time::{self, Instant};
-use wade_graph::{EventHash, Unverified, Verified};
+use wade_graph::{Unverified, Verified};
 use wade_keys::Witnesses;
 use wade_protocol::{Extension, present};
 use wade_resync::failure::{Failure, Result};
 use wade_rooms::{Glimpse, ReportedRemoval, Rooms, View};
 use wade_tasks::spawn;
 
-use super::{Shared, round::Round};
+use super::{Shared, round::Round, who_is_out};
 use crate::transaction::MAX_PDUS;
 
 /// A live event reaches us within this time.
@@ -229,7 +229,8 @@ impl Round {
         loop {
             self.room.lag().set_events_left(answer.left);
             *heads.lock() = answer.heads;
-            removals.extend(self.unknown_among(answer.removals).await?);
+            removals
+                .extend(who_is_out::unknown_among(&self.room, &self.peer, answer.removals).await?);
             if removals.len() > ReportedRemoval::MOST {
                 return Err(Failure::bad_answer(&self.peer, "it reports too many removals"));
             }
@@ -267,24 +268,6 @@ impl Round {
             answer = source.present(request.clone()).await?;
             answer.left = left.unwrap_or(answer.left);
         }
-    }
-
-    /// The state accounts for a removal that is in our graph.
-    async fn unknown_among(&self, removals: Vec<ReportedRemoval>) -> Result<Vec<ReportedRemoval>> {
-        if removals.is_empty() {
-            return Ok(removals);
-        }
-        let sift = move |view: &View| {
-            let mut unknown = Vec::new();
-            for removal in removals.into_iter().take(ReportedRemoval::MOST + 1) {
-                let hash = removal.event_id.as_deref().and_then(EventHash::of);
-                if !hash.map_or(Ok(false), |it| view.is_in_graph(it))? {
-                    unknown.push(removal);
-                }
-            }
-            Ok(unknown)
-        };
-        self.room.read(sift).await
     }
 
     /// If so, we have only lacked some old events, and the present reaches us by itself.

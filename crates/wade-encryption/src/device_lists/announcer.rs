@@ -405,7 +405,7 @@ fn our_members(view: &View) -> Result<Vec<OwnedUserId>> {
 fn with_unknown_readers(store: &Store, view: &View) -> Result<Vec<OwnedUserId>> {
     let mut users = Vec::new();
     for user in store.users_with_unrecorded_readers()? {
-        if view.is_joined(&user)? {
+        if view.is_listed_as_joined(&user)? {
             users.push(user);
         }
     }

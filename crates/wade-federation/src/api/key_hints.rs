@@ -60,10 +60,11 @@ impl Caller<Api> for Applicant {
         let is_stranger = |claim: &XMatrix| {
             is_fast_join && api.keys.request_key(&claim.origin, &claim.key_id).is_none()
         };
-        let Some(claim) = XMatrix::of(request.http()).filter(is_stranger) else {
+        let claim = Peer::claimed_by(request, api)?;
+        if !is_stranger(&claim) {
             let Peer(claims_to_be) = Peer::authenticate(request, api).await?;
             return Ok(Self { claims_to_be, is_fast_join, takes_referrals, proof: None });
-        };
+        }
         let (request, api) = (request.clone(), api.clone());
         let proof = spawn(async move { Peer::authenticate(&request, &api).await });
         Ok(Self {

@@ -295,7 +295,7 @@ impl Resident {
         if is_join {
             check_no_witness_objects(&room, &user).await?;
         }
-        if is_join && !room.read(move |view| view.is_joined(&user)).await? {
+        if is_join && !room.read(move |view| view.is_listed_as_joined(&user)).await? {
             require_caught_up(&room).await?;
         }
         if let Some(authoriser) = event.content.get(AUTHORISER).filter(|_| is_join) {
@@ -317,9 +317,9 @@ impl Resident {
     }
 }
 
-/// A witness has shown a ban or a closing that we cannot count. Another resident can decide meanwhile.
+/// We know of a ban or a closing that we cannot count. Another resident can decide meanwhile.
 async fn check_no_witness_objects(room: &Room, user: &UserId) -> Result<()> {
-    let (user, may_object) = (user.to_owned(), room.watch().borrow().attested.closes_anything());
+    let (user, may_object) = (user.to_owned(), room.watch().borrow().may_restrict());
     match may_object && room.read(move |view| view.may_refuse(&user)).await? {
         true => Err(still_joining()),
         false => Ok(()),

@@ -182,7 +182,10 @@ impl Remote {
         Ok(match !has_moved && progress().await? == Some((before, floor)) {
             false => Backfill::Grown,
             true if self.stuck.is_lost(&(room.id().to_owned(), before)) => {
-                room.read(move |view| view.give_up_history(participation)).await?;
+                // Silence ends a scroll, but opens nothing that may have been redacted there.
+                if self.stuck.is_denied(&(room.id().to_owned(), before)) {
+                    room.read(move |view| view.give_up_history(participation)).await?;
+                }
                 Backfill::Lost
             }
             true => Backfill::NotYet,

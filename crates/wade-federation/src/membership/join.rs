@@ -353,14 +353,14 @@ impl Remote {
         };
         let (is_first, screen) = enter.await.map_err(blame)?.ok_or_else(|| refusal(HAS_LEFT))?;
         tracing::info!(room = %room.id(), user = %join.sender(), %resident, "joined");
+        server_list::check(&self.peer_clients, &room, &resident)
+            .await
+            .map_err(|it| blame(it.into()))?;
         let screen = screen.filter(|_| room.status().join_boundary.has_an_end());
         let showing = screen.map(|it| spawn(self.clone().show_screen(source.clone(), it)));
         spawn(source.recover_settings());
         if is_first {
             self.fetch_absence(&room, room.status().log_end.participation());
-        }
-        if room.status().state.is_partial() {
-            spawn(server_list::complete(self.peer_clients.clone(), room.clone(), resident.clone()));
         }
         if feed.is_none() && is_first {
             spawn(announcement::ensure(self.peer_clients.clone(), room.clone(), resident.clone()));

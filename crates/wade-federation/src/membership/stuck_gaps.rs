@@ -78,6 +78,11 @@ impl StuckGaps {
         self.get(place).is_some_and(|stuck| stuck.is_lost)
     }
 
+    /// Whether it is lost by what servers have answered, and not merely by their silence.
+    pub(super) fn is_denied(&self, place: &Place) -> bool {
+        self.get(place).is_some_and(|stuck| stuck.is_lost && stuck.out_of_reach_since.is_none())
+    }
+
     fn outage(&self, room: &RoomId, server: &ServerName) -> Option<Outage> {
         let outage = self.outages.get(&(room.to_owned(), server.to_owned()));
         outage.filter(|outage| outage.last.elapsed() < ONE_OUTAGE)
@@ -150,8 +155,10 @@ mod tests {
         {
             tokio::time::advance(pause).await;
             stuck.record(place.clone(), Some(Instant::now()), stuck.has_had_its_time(&place));
-            assert_eq!(stuck.is_lost(&place), is_lost);
+            assert_eq!((stuck.is_lost(&place), stuck.is_denied(&place)), (is_lost, false));
         }
+        stuck.record(place.clone(), None, true);
+        assert!(stuck.is_denied(&place));
     }
 
     #[tokio::test(start_paused = true)]

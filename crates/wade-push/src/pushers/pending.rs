@@ -134,6 +134,7 @@ impl Pending {
         since: StreamPosition,
         now: StreamPosition,
     ) -> Result<bool> {
+        let (since, now) = (view.position_for(user, since)?, view.position_for(user, now)?);
         let Some(mark) = view.mark(now)? else { return Ok(false) };
         let at_since = view.mark(since)?;
         let start = at_since.map(|mark| mark.log_end).unwrap_or_default();

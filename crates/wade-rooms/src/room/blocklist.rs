@@ -15,7 +15,7 @@ impl Room {
             return verdict;
         }
         let user = sender.to_owned();
-        if self.read(move |view| view.is_joined(&user)).await? { Ok(()) } else { verdict }
+        if self.read(move |view| view.is_listed_as_joined(&user)).await? { Ok(()) } else { verdict }
     }
 
     /// Whether the operator does, whatever the room's own ACL says.

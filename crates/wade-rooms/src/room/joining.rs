@@ -112,7 +112,18 @@ impl Room {
         self.writer.call(|engine| engine.judge().follow_version()).await
     }
 
-    /// Takes a witness's word that `servers` are in the room too, if the witness is listed itself
+    /// While it is set, and the state is only the resident's word, messages go to none but the witnesses. The
+    /// resident may not have heard that another server is out.
+    pub async fn set_awaits_second_list(&self, awaits: bool) -> Result<()> {
+        self.writer
+            .call_favoured(move |engine| {
+                engine.outbox().set_awaits_second_list(awaits);
+                Ok(())
+            })
+            .await
+    }
+
+    /// Takes a witness's word that `servers` are in a public room too, if the witness is listed itself
     /// and does not seem to be out. Full state needs nobody's word.
     pub async fn add_listed_servers(
         &self,

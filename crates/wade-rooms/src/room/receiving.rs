@@ -50,6 +50,14 @@ impl Room {
         self.writer.call_favoured(show).await
     }
 
+    /// Takes a witness's word that some of our users are out. It holds them until it has its verdict, or no
+    /// event waits any more.
+    pub async fn report_removals(&self, removals: Vec<crate::ReportedRemoval>) -> Result<()> {
+        self.writer
+            .call_favoured(move |engine| Ok(_ = engine.timeline().report_removals(&removals)))
+            .await
+    }
+
     /// Says that no more will be [shown ahead](Self::show_ahead) for now.
     pub async fn end_reading(&self) -> Result<()> {
         self.update(|engine| engine.timeline().end_reading()).await

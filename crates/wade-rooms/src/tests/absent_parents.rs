@@ -486,7 +486,7 @@ fn a_kick_closes_a_message_that_lacks_a_parent_however_far_back_it_is() {
         server.push(&model, &secret);
         server.give_up_on_missing();
 
-        assert!(server.view().is_joined(DEE.try_into().unwrap()).unwrap());
+        assert!(server.view().is_listed_as_joined(DEE.try_into().unwrap()).unwrap());
         assert!(may_read(&server, ADA, &secret) && !may_read(&server, DEE, &secret), "{length}");
     }
 }

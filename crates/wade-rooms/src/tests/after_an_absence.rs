@@ -21,20 +21,24 @@ const CAROL: &str = "@carol:far";
 /// Answers each request for history as a peer does: with the events named, and their ancestors.
 fn fetch_what_is_owed(server: &mut Server, model: &Model, participation: u32) {
     while server.engine.status().to_backfill.contains(&participation) {
-        let mut events = server.view().gap(participation).unwrap().unwrap().frontier;
-        for id in model.order.iter().rev() {
-            if events.contains(id) {
-                events.extend(model[id].event.prev_events().iter().cloned());
-            }
-        }
-        server.store_outliers(model, events.clone());
-        let history = History { events, ..History::default() };
-        assert_eq!(
-            server.engine.history().backfill(participation, &history).unwrap().needs_state,
-            None
-        );
-        server.run();
+        fetch_a_page(server, model, participation);
     }
+}
+
+fn fetch_a_page(server: &mut Server, model: &Model, participation: u32) {
+    let mut events = server.view().gap(participation).unwrap().unwrap().frontier;
+    for id in model.order.iter().rev() {
+        if events.contains(id) {
+            events.extend(model[id].event.prev_events().iter().cloned());
+        }
+    }
+    server.store_outliers(model, events.clone());
+    let history = History { events, ..History::default() };
+    assert_eq!(
+        server.engine.history().backfill(participation, &history).unwrap().needs_state,
+        None
+    );
+    server.run();
 }
 
 /// Ada leaves, and joins again through a resident that has built on nothing but her leave and `heard`.
@@ -69,6 +73,29 @@ fn a_message_that_was_shown_early_is_withdrawn_only_if_it_is_rejected() {
         let times = server.shown(Display::Quiet).iter().filter(|&id| *id == said).count();
         assert_eq!(times, usize::from(!is_banned));
     }
+}
+
+#[test]
+fn a_later_server_gets_nothing_from_before_an_absence_until_that_is_fetched() {
+    let (mut server, mut model, _) = under_full_state();
+    let said = model.add(message(FOUNDER, "It may be redacted later"));
+    server.push(&model, &said);
+    leaves(&mut server, &mut model, ADA);
+    chatter(&mut model);
+    model.add(member(CAROL, CAROL, "join"));
+    let heard = model.heads();
+    returns(&mut server, &mut model, &heard);
+    server.resync(&model);
+
+    assert!(server.serves("hub", &said) && !server.serves("far", &said));
+    let (view, far) = (server.view(), ruma::server_name!("far"));
+    assert!(view.is_withheld_for_now(far, &view.find(&said).unwrap().unwrap()).unwrap());
+
+    while server.view().gap(2).unwrap().is_some() {
+        fetch_a_page(&mut server, &model, 2);
+    }
+
+    assert!(server.serves("far", &said));
 }
 
 /// Its false depth is one at which she was a member, so no estimate tells it from a true one.

@@ -23,7 +23,7 @@ fn kicked_beside_a_kept_join(kicker: &str) -> (Server, Model, [OwnedEventId; 2])
 }
 
 fn is_in(server: &Server) -> bool {
-    server.view().is_joined(BOB.try_into().unwrap()).unwrap()
+    server.view().is_listed_as_joined(BOB.try_into().unwrap()).unwrap()
 }
 
 #[test]

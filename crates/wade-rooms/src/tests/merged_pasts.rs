@@ -47,7 +47,7 @@ fn a_made_up_join() -> (Server, Model, OwnedEventId) {
         .store_outliers(merges.map(|id| model[id].event.clone()).collect(), Demand::Soon)
         .unwrap();
     server.run();
-    assert!(server.view().is_joined(DEE.try_into().unwrap()).unwrap());
+    assert!(server.view().is_listed_as_joined(DEE.try_into().unwrap()).unwrap());
     (server, model, secret)
 }
 
@@ -85,7 +85,7 @@ fn a_true_past_lifts_the_seal_after_any_number_of_changes() {
     server.engine.join(event, resident, Vec::new(), state, crate::Members::Included).unwrap();
     server.run();
 
-    assert!(server.view().is_joined(ADA.try_into().unwrap()).unwrap());
+    assert!(server.view().is_listed_as_joined(ADA.try_into().unwrap()).unwrap());
     assert_eq!(server.engine.status().sealed_servers().next(), None);
 }
 

@@ -210,7 +210,10 @@ fn an_ancestor_of_our_join_that_a_witness_names_as_a_head_does_not_put_our_user_
 
         server.cite_on_a_witnesses_word(&mut model, &old);
 
-        assert!(server.view().is_joined(ADA.try_into().unwrap()).unwrap(), "{has_history}");
+        assert!(
+            server.view().is_listed_as_joined(ADA.try_into().unwrap()).unwrap(),
+            "{has_history}"
+        );
         server.assert_agrees(&model);
     }
 }

@@ -40,6 +40,8 @@ impl Deref for Disclosed {
 #[derive(Clone, Debug)]
 pub enum Access {
     Member,
+    /// The state has it in, and a restriction that we know of may have put it out. It gets nothing of the present.
+    Restricted,
     /// It was in the room, and may still have what leads up to its removal.
     Removed(Removal),
     /// It is or was in the room, and the ACL shuts it out.
@@ -135,7 +137,11 @@ impl View {
     pub fn access(&self, server: &ServerName) -> Result<Access> {
         let standing = self.standing(server)?;
         let is_denied = !matches!(standing, Access::Outsider) && !self.acl_allows(server)?;
-        Ok(if is_denied { Access::Denied } else { standing })
+        Ok(match standing {
+            _ if is_denied => Access::Denied,
+            Access::Member if self.restricts_server(server)? => Access::Restricted,
+            standing => standing,
+        })
     }
 
     /// Whether `server` is in the room and allowed by its ACL.
@@ -271,6 +277,15 @@ impl View {
     ) -> Result<Option<StateAccess>> {
         let removed = match self.access(server)? {
             Access::Member => None,
+            Access::Restricted => match at.map(|event| self.event(event)).transpose()? {
+                Some(at)
+                    if self.share(server, &at, &self.basis(&at)?)? == Share::All
+                        && !self.is_closed_by_attested(server, &at, &self.basis(&at)?)? =>
+                {
+                    None
+                }
+                _ => return Err(Error::Restricted),
+            },
             Access::Removed(removal) if at.is_some_and(|event| removal.covers(event)) => {
                 Some((server.to_owned(), removal))
             }
@@ -309,10 +324,15 @@ impl View {
             .collect()
     }
 
-    /// Whether `server` must ask for `event` again since we [may yet give more](crate::Status::may_give_more).
+    /// Whether `server` must ask for `event` again since we [may yet give more](crate::Status::may_give_more),
+    /// or are yet to fetch an absence.
     pub fn is_withheld_for_now(&self, server: &ServerName, event: &Event) -> Result<bool> {
-        Ok(self.status.may_give_more()
-            && self.share(server, event, &self.basis(event)?)? == Share::Undecided)
+        if !self.status.may_give_more() && self.status.log_end.participation() == 1 {
+            return Ok(false);
+        }
+        let basis = self.basis(event)?;
+        Ok((self.status.may_give_more() || self.is_behind_an_absence(server, event, &basis)?)
+            && self.share(server, event, &basis)? == Share::Undecided)
     }
 
     pub(super) fn is_sealed_against(&self, server: &ServerName, event: &Event) -> bool {
@@ -330,7 +350,7 @@ impl View {
                 && self.meta(event)?.log_index.is_none())
     }
 
-    /// [`Self::access`], whatever the ACL says.
+    /// [`Self::access`], whatever the ACL and the gate say.
     pub(super) fn standing(&self, server: &ServerName) -> Result<Access> {
         if self.status.destinations.contains(server) {
             return Ok(Access::Member);

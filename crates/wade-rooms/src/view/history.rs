@@ -179,14 +179,16 @@ impl View {
     /// The row from which history visibility keeps nothing from `user`.
     pub fn open_from(&self, user: &UserId) -> Result<LogIndex> {
         let state = self.status.state;
-        if state.known_membership(self, user)? != Some(Membership::Join) {
-            return Ok(LogIndex::MAX);
-        }
         let setting = state.event(self, StateEventType::RoomHistoryVisibility)?;
-        if setting.is_none_or(|it| may_be_secret_below(&it) == 0)
-            && self.status.restrictions.stricter_settings.is_empty()
-            && self.status.seals.at(LogIndex::MIN).is_none()
+        let secret_below = setting.map_or(0, |it| may_be_secret_below(&it));
+        // Where history is hidden, any row after their join's may have crossed that.
+        if self.has_as_member(user)? != Some(true)
+            || secret_below == u64::MAX
+            || !self.status.restrictions.stricter_settings.is_empty()
+            || self.may_be_closed()?
         {
+            return Ok(LogIndex::MAX);
+        } else if secret_below == 0 && self.status.seals.at(LogIndex::MIN).is_none() {
             return Ok(LogIndex::MIN);
         }
         Ok(self.start_of_stay(user)?.unwrap_or(LogIndex::MAX))

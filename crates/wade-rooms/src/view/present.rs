@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, ServerName, api::Direction};
-use wade_graph::{Change, Event, EventIndex, Graph, Membership, Prefix, RoomState, State};
+use wade_graph::{Change, Entry, Event, EventIndex, Graph, Membership, Prefix, RoomState, State};
 use wade_store::rooms::{Display, EventMeta, LogIndex, LogRow};
 
 use crate::{Disclosed, LogEntry, ReportedRemoval, Result, View, room_fields::READINGS_FIELD};
@@ -36,10 +36,7 @@ impl View {
         are_we_behind: bool,
     ) -> Result<Present> {
         let status = &self.status;
-        let may_tell = !status.attested.has_a_removal_on(server)
-            && !status.is_unwitnessed()
-            && status.catching_up.is_none()
-            && self.is_open()?;
+        let may_tell = !status.is_unwitnessed() && status.catching_up.is_none();
         let base = self.latest_of(known)?.and_then(|it| it.state_after_for_reading());
         let Some(base @ RoomState::Full(_)) = base.filter(|_| may_tell) else {
             return Ok(Present::default());
@@ -52,7 +49,10 @@ impl View {
         let start = LogIndex::start_of(status.log_end.participation());
         let rows = from.unwrap_or(start).clamp(start, status.log_end)..status.log_end;
         let limit = if from.is_some() { MOST_MESSAGES } else { SCREEN };
-        let newest = self.log(rows, Direction::Backward, Display::Live, limit)?;
+        let newest = match !status.attested.has_a_removal_on(server) && self.is_open()? {
+            true => self.log(rows, Direction::Backward, Display::Live, limit)?,
+            false => Vec::new(),
+        };
         let mut present = Present {
             has_skipped: from.is_none()
                 || newest.get(limit - 1).is_some_and(|it| is_news(&it.event)),
@@ -68,9 +68,6 @@ impl View {
             }
             present.messages.push(message);
             states.push(state);
-        }
-        if present.messages.is_empty() {
-            return Ok(present);
         }
         present.messages.reverse();
         states.push(base.known());
@@ -129,14 +126,19 @@ impl View {
         let unsettled = unsettled.iter().flat_map(|list| list.removals_on(server));
         for (slot, by) in unsettled.take(ReportedRemoval::MOST + 1) {
             let member = self.status.state.known().get(self, slot)?;
-            found.extend(member.map(|it| ((slot, Some(by)), it.event)));
+            if self.gate().restricts(slot)? {
+                found.extend(member.map(|it| ((slot, Some(by)), it.event)));
+            }
         }
+        let is_joined =
+            |it: Option<Entry>| it.is_some_and(|it| it.membership == Some(Membership::Join));
         for [before, after] in states.array_windows() {
-            for Change { old, new, .. } in before.diff(self, *after, Prefix::server(server))? {
+            for Change { slot, old, new } in before.diff(self, *after, Prefix::server(server))? {
                 let puts_out = match new.and_then(|it| it.membership) {
                     Some(Membership::Join) => false,
                     Some(Membership::Leave | Membership::Ban) => true,
-                    _ => old.is_some_and(|it| it.membership == Some(Membership::Join)),
+                    // A message that has merely crossed a join lacks it too.
+                    _ => is_joined(old) && !is_joined(self.status.state.known().get(self, slot)?),
                 };
                 if let Some(member) = new.or(old).filter(|_| puts_out) {
                     found.insert((member.slot, new.map(|it| it.hash)), member.event);

@@ -34,11 +34,6 @@ impl View {
         Ok(self.cache.store.membership(user, &self.cache.id)?)
     }
 
-    /// Whether one of our users is known to be joined.
-    pub fn is_joined(&self, user: &UserId) -> Result<bool> {
-        Ok(self.joined_until(user)? == LogIndex::MAX)
-    }
-
     /// Where the log ended when one of our users was last joined: [`LogIndex::MAX`] if they still
     /// are, and [`LogIndex::MIN`] if they never were or have forgotten the room.
     pub fn joined_until(&self, user: &UserId) -> Result<LogIndex> {

@@ -112,14 +112,18 @@ impl Extensions {
         }
         connection.has_global_account_data = asked.account_data.is_enabled();
         let mut unsent_after = connection.unsent_receipts_after.take();
-        if let Some(rooms) =
-            scope(context, &asked.receipts, selected, UserRoom::is_joined, &mut connection.receipts)
-        {
+        if let Some(rooms) = scope(
+            context,
+            &asked.receipts,
+            selected,
+            UserRoom::is_admitted,
+            &mut connection.receipts,
+        ) {
             all.receipts = Some(receipts(context, &rooms, &mut unsent_after)?);
             connection.unsent_receipts_after = unsent_after;
         }
         if let Some(rooms) =
-            scope(context, &asked.typing, selected, UserRoom::is_joined, &mut connection.typing)
+            scope(context, &asked.typing, selected, UserRoom::is_admitted, &mut connection.typing)
         {
             all.typing = Some(typing(context, &rooms));
         }

@@ -157,7 +157,8 @@ fn content(room: &UserRoom, event_type: &str, state_key: &str) -> Result<Option<
     match &room.source {
         Source::Graph(graph) => {
             let view = graph.view();
-            let (now, slot) = (view.status().state, Slot::new(event_type, state_key));
+            let now = view.state_for(room.user())?;
+            let slot = Slot::new(event_type, state_key);
             let event = match (room.record.membership, room.record.departure) {
                 (Membership::Join | Membership::Invite, _) => now.known().event(&view, slot)?,
                 (Membership::Knock, _) => {

@@ -183,7 +183,7 @@ impl Remote {
         // join rules let a member join again. Under partial state we may simply have yet to hear why.
         let user = event.sender().to_owned();
         let if_state_is_known = if room.status().state.is_partial()
-            || !room.read(move |view| view.is_joined(&user)).await?
+            || !room.read(move |view| view.is_listed_as_joined(&user)).await?
         {
             Testimony::InGraph
         } else if is_barred && room.read(lets_members_join_again).await? {
@@ -282,7 +282,7 @@ impl Remote {
         for join in joins {
             // A leave from here on overtakes the join. The peers chose how long we took till now.
             let (began, user) = (self.begin_join(&join).await?, join.user.clone());
-            if room.read(move |view| view.is_joined(&user)).await? {
+            if room.read(move |view| view.is_listed_as_joined(&user)).await? {
                 begun.push((began, join));
             } else {
                 self.end_join(&join, began, None).await?;
@@ -358,7 +358,7 @@ async fn leave_all(room: &Room, event: EventIndex, members: &[Arc<Event>]) -> Re
 /// once they are out, the later join of another of our users stands in for theirs.
 fn standing_for(view: &View, event: EventIndex) -> Result<Arc<Event>> {
     let (event, status) = (view.event(event)?, view.status());
-    if status.state.is_partial() || view.is_joined(event.sender())? {
+    if status.state.is_partial() || view.is_listed_as_joined(event.sender())? {
         return Ok(event);
     }
     let others = view.members_on(&status.us, 1)?;

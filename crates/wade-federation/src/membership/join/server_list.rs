@@ -8,6 +8,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use futures_util::{Stream, StreamExt, future, stream::FuturesUnordered};
 use ruma::OwnedServerName;
+use tokio::time;
 use wade_keys::Witnesses;
 use wade_limits::sizes;
 use wade_net::Limits;
@@ -19,15 +20,44 @@ use wade_resync::{
     failure::{Failure, Result},
     peer_client::PeerClients,
 };
-use wade_rooms::Room;
+use wade_rooms::{Room, View};
+use wade_tasks::spawn;
 
 /// One honest answer is enough, and the resync makes up for it if none comes.
 const ASKED: usize = 3;
 const LIMITS: Limits =
     Limits { timeout: Duration::from_secs(10), max_bytes: sizes::SERVER_LIST as u64 };
 
+/// How long a closed room's messages wait for the lists. It leaves a second of the promised three.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// Begins to ask. Anybody may read an open room by joining it, so there nothing waits for the answers.
+pub(super) async fn check(
+    clients: &PeerClients,
+    room: &Room,
+    resident: &OwnedServerName,
+) -> wade_rooms::Result<()> {
+    let status = room.status();
+    let is_closed = status.is_unwitnessed() && !room.read(View::is_open).await?;
+    if !is_closed && !status.state.is_partial() {
+        return Ok(());
+    } else if is_closed {
+        room.set_awaits_second_list(true).await?;
+    }
+    let (asking, room) =
+        (spawn(complete(clients.clone(), room.clone(), resident.clone())), room.clone());
+    if is_closed {
+        spawn(async move {
+            time::timeout(PATIENCE, asking).await.ok();
+            // If this fails, the room is loaded again, which ends the wait too.
+            room.set_awaits_second_list(false).await.ok();
+        });
+    }
+    Ok(())
+}
+
 /// Only Wade witnesses are asked, since a plain one could answer only with the whole state.
-pub(super) async fn complete(clients: PeerClients, room: Room, resident: OwnedServerName) {
+async fn complete(clients: PeerClients, room: Room, resident: OwnedServerName) {
     let witnesses = witnesses_with(Extension::StateDigests, &clients, &room, &resident).await;
     let ask = async |witness: OwnedServerName| {
         if let Err(failure) = add_servers_of(&witness, &clients, &room).await {

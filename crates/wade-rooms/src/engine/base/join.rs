@@ -51,6 +51,8 @@ pub(crate) struct Join {
     /// Users for whom the resident has said that it has no member event. It is asked each time, so
     /// they are not saved.
     pub(crate) strangers: BTreeSet<Slot>,
+    /// See [`crate::Room::set_awaits_second_list`]. A restart takes longer than the wait would.
+    pub(crate) awaits_second_list: bool,
 }
 
 impl Join {
@@ -65,6 +67,7 @@ impl Join {
             follows_stale_states,
             resync: None,
             strangers: BTreeSet::new(),
+            awaits_second_list: false,
         })
     }
 
@@ -113,7 +116,7 @@ impl Join {
 
 impl_part!(Join {
     parts: [via, partial, had_full_state, follows_stale_states],
-    rest: [resync, strangers],
+    rest: [resync, strangers, awaits_second_list],
 });
 
 impl Base {

@@ -93,6 +93,8 @@ impl Engine {
         self.timeline().note_sticky_events()?;
         self.judge().review_stripped_state()?;
         self.judge().note_redacted_state()?;
+        self.judge().prune_restrictions()?;
+        self.outbox().review_holds()?;
         self.save_parts();
         let mark = self.base.mark(&self.present);
         let is_news = mark != self.base.log.marked().1;

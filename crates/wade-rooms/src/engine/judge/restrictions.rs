@@ -70,6 +70,7 @@ impl Judge<'_> {
             self.base.buffer.meta(event.index)?.is_rejected(),
             &mut self.base.evidence.restrictions,
         );
+        held.list.awaited.remove(restriction);
         // Until a costly fork is resolved, the current state may lack even an accepted one.
         if verdict == Verdict::Rejected || !self.present.current.is_interim() {
             held.list.waiting.remove(restriction);

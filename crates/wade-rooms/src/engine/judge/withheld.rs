@@ -24,7 +24,6 @@ impl Judge<'_> {
     /// `message` has just been given a row in the timeline.
     pub(crate) fn mark_if_withheld(&mut self, message: &Event) -> Result<()> {
         let is_withheld = match self.base.buffer.meta(message.index)?.state_for_reading().known() {
-            _ if message.state_key().is_some() => false,
             _ if self
                 .base
                 .evidence
@@ -34,6 +33,7 @@ impl Judge<'_> {
             {
                 true
             }
+            _ if message.state_key().is_some() => false,
             Some(state) => {
                 self.keep_our_removals_in(state)?;
                 self.may_lack_our_removal(state)

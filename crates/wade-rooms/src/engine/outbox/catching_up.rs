@@ -96,7 +96,7 @@ impl Dispatch<'_> {
             self.refuse_if_exit_is_lost(draft)?;
             Err(Error::CatchingUp)
         } else {
-            Ok(())
+            self.ensure_unrestricted(draft)
         }
     }
 

@@ -145,7 +145,10 @@ impl Dispatch<'_> {
         witness: &ServerName,
         servers: &[OwnedServerName],
     ) -> Result<()> {
-        if self.base.join.is_partial() && self.takes_list_of(witness)? {
+        if self.base.join.is_partial()
+            && self.takes_list_of(witness)?
+            && self.base.is_public_in(self.present.current.state())?
+        {
             for server in servers {
                 // The witness may be behind us. A server that has truly come back is added at full state.
                 if !self.audience.outbox.destinations.contains(server)
@@ -158,6 +161,11 @@ impl Dispatch<'_> {
             }
         }
         Ok(())
+    }
+
+    /// See [`crate::Room::set_awaits_second_list`].
+    pub(crate) fn set_awaits_second_list(&mut self, awaits: bool) {
+        self.base.join.awaits_second_list = awaits;
     }
 
     /// See [`crate::Room::doubt_listed_servers`].

@@ -131,6 +131,7 @@ impl Dispatch<'_> {
         let departure = (was_joined && membership != Membership::Join).then(|| {
             self.audience.announced.doubted_end.unwrap_or_else(|| self.base.mark(self.present))
         });
+        let departure = departure.map(|now| self.departure_of(user, change, now)).transpose()?;
         let (room, id) = (&self.base.buffer.cache.id, change.new.map(|_| event.id()));
         self.base.buffer.batch.set_membership(user, room, membership, id, departure);
         if let Some(exit) = id.filter(|_| matches!(membership, Membership::Leave | Membership::Ban))

@@ -7,6 +7,7 @@ mod catching_up;
 mod departures;
 mod destinations;
 mod exits;
+mod holds;
 mod hole_search;
 mod kicks;
 mod lost_joins;

@@ -50,12 +50,11 @@ impl Timeline<'_> {
     ) -> Result<usize> {
         if self.base.join.is_partial()
             || self.base.participation.catching_up.is_some()
-            || self.base.evidence.restrictions.count_reported() > 2 * ReportedRemoval::MOST
             || !self.judge().is_open()?
+            || !self.report_removals(&removals)
         {
             return Ok(0);
         }
-        self.base.evidence.restrictions.note_reported(&removals);
         let mut shown = 0;
         for id in messages {
             let Some(message) = self.base.buffer.find(&id)? else { continue };
@@ -68,6 +67,16 @@ impl Timeline<'_> {
             }
         }
         Ok(shown)
+    }
+
+    /// See [`crate::Room::report_removals`]. Says whether they are kept.
+    pub(crate) fn report_removals(&mut self, removals: &[ReportedRemoval]) -> bool {
+        let restrictions = &mut self.base.evidence.restrictions;
+        let has_room = restrictions.count_reported() <= 2 * ReportedRemoval::MOST;
+        if has_room {
+            restrictions.note_reported(removals);
+        }
+        has_room
     }
 
     /// The witness has seen that its state shares history, so it need not follow a state that we know.
@@ -167,7 +176,7 @@ impl Timeline<'_> {
     pub(super) fn follow_verdicts(&mut self) -> Result<()> {
         self.base.agenda.ahead.has_work = false;
         let Some(Unjudged { from, is_given_up, .. }) = *self.base.agenda.ahead.unjudged else {
-            if !self.base.agenda.ahead.is_reading() {
+            if !self.base.agenda.ahead.is_reading() && self.base.pending.len() == 0 {
                 self.base.evidence.restrictions.forget_reported();
             }
             return Ok(());

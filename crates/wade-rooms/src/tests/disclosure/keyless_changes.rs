@@ -144,7 +144,7 @@ fn a_keyless_ban_that_counts_and_then_loses_closes_until_the_states_after_it_are
     server.urgency = Urgency::OneTurn;
     [&ban, &secret, &demotion].into_iter().for_each(|id| server.push(&model, id));
 
-    assert!(server.view().is_joined(DEE.try_into().unwrap()).unwrap());
+    assert!(server.view().is_listed_as_joined(DEE.try_into().unwrap()).unwrap());
     while !server.engine.status().attested.is_empty() {
         assert!(may_read(&server, ADA, &secret));
         assert!(!may_read(&server, DEE, &secret));

@@ -4,6 +4,7 @@
 mod closed_rooms;
 mod disputed_restrictions;
 mod forged_levels;
+mod gate;
 mod hidden_removals;
 mod keyless_changes;
 mod listed_servers;

@@ -191,7 +191,8 @@ fn a_kick_that_lost_while_we_were_away_does_not_count_after_a_promotion() {
 /// A message follows Ada's join and an event that no peer has. It takes the place of her join as the only head.
 #[test]
 fn a_gap_does_not_put_our_user_out_of_the_partial_state() {
-    let has_ada = |server: &Server| server.view().is_joined(ADA.try_into().unwrap()).unwrap();
+    let has_ada =
+        |server: &Server| server.view().is_listed_as_joined(ADA.try_into().unwrap()).unwrap();
     let mut model = room();
     let heard = model.heads();
     let mut server = ada_joins(&mut model);

@@ -78,5 +78,5 @@ pub(super) fn under_full_state() -> (Server, Model, Vec<OwnedEventId>) {
 }
 
 fn has_bob(server: &Server) -> bool {
-    server.view().is_joined(BOB.try_into().unwrap()).unwrap()
+    server.view().is_listed_as_joined(BOB.try_into().unwrap()).unwrap()
 }

@@ -62,7 +62,7 @@ fn closing(model: &mut Model) {
 }
 
 fn ada_is_joined(server: &Server) -> bool {
-    server.view().is_joined(ADA.try_into().unwrap()).unwrap()
+    server.view().is_listed_as_joined(ADA.try_into().unwrap()).unwrap()
 }
 
 #[test]
@@ -142,7 +142,7 @@ fn a_leave_or_a_kick_that_the_next_users_resident_lacks_still_counts() {
         server.restart();
         server.resync(&model);
 
-        assert!(!server.view().is_joined(ADA.try_into().unwrap()).unwrap());
+        assert!(!server.view().is_listed_as_joined(ADA.try_into().unwrap()).unwrap());
         let said = says(&mut server, &mut model, BOB);
         assert!(descends(&model, &said, &exit));
         server.assert_agrees(&model);
@@ -160,7 +160,8 @@ fn a_leave_that_a_return_has_lost_to_still_counts_in_a_later_participation() {
     let merge = model.add_after(message(FOUNDER, "Closed"), &[closed, back], &[]);
     server.push(&model, &merge);
     server.resync(&model);
-    let is_joined = |server: &Server| server.view().is_joined(ADA.try_into().unwrap()).unwrap();
+    let is_joined =
+        |server: &Server| server.view().is_listed_as_joined(ADA.try_into().unwrap()).unwrap();
     assert!(!is_joined(&server));
 
     let join = model.add_after(member(BOB, BOB, "join"), &heard, &[]);
@@ -194,7 +195,7 @@ fn the_join_that_outlasts_an_old_leave_does_not_undo_a_kick_that_came_first() {
     server.engine.count_join(&join, server_name!("hub")).unwrap();
     server.run();
 
-    assert!(!server.view().is_joined(ADA.try_into().unwrap()).unwrap());
+    assert!(!server.view().is_listed_as_joined(ADA.try_into().unwrap()).unwrap());
 }
 
 #[test]

@@ -246,7 +246,7 @@ fn a_message_after_a_kick_that_partial_state_sets_aside_is_kept_from_its_target_
 
         server.resync(&model);
 
-        assert_eq!(server.view().is_joined(ADA.try_into().unwrap()).unwrap(), !is_forged);
+        assert_eq!(server.view().is_listed_as_joined(ADA.try_into().unwrap()).unwrap(), !is_forged);
         if !is_forged {
             assert!(may_read(&server, ADA, &beside));
             assert!(server.view().noticed_from(since).unwrap().is_some());
@@ -375,7 +375,8 @@ fn a_ban_is_accepted_and_then_rejected_by_a_lie(setting: &str, crosses_the_join:
     model.add_after(member(CAROL, ADA, "ban"), &parents, &[]);
     let mut secrets = Vec::from_iter((0..20).map(|_| model.add(message(FOUNDER, "A secret"))));
     follow(&mut server, &model, start);
-    let is_in = |server: &Server| server.view().is_joined(ADA.try_into().unwrap()).unwrap();
+    let is_in =
+        |server: &Server| server.view().is_listed_as_joined(ADA.try_into().unwrap()).unwrap();
     let leaked = |server: &Server, secrets: &[OwnedEventId]| {
         let (view, ada) = (server.view(), ADA.try_into().unwrap());
         let until = view.joined_until(ada).unwrap();

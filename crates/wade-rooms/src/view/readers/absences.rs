@@ -1,14 +1,16 @@
 //! What we hold from before an absence may have been redacted during it (ruling 26).
 //!
-//! Until the absence has been fetched, a user reads only as much of that as they could read before it.
+//! Until the absence has been fetched, a user reads only as much of that as they could read before it,
+//! and another server only what it was in the room for.
 
 use std::ops::Range;
 
-use ruma::UserId;
+use ruma::{ServerName, UserId};
 use serde::{Deserialize, Serialize};
-use wade_graph::{EventIndex, Membership, Slot};
+use wade_graph::{Event, EventIndex, Membership, Slot};
 use wade_store::{Batch, rooms::LogIndex};
 
+use super::Basis;
 use crate::{Result, View};
 
 /// How many of a user's member events are followed back to find their last stay before an absence.
@@ -61,7 +63,7 @@ impl View {
         if self.gap(participation)?.is_none() {
             return Ok(false);
         }
-        Ok(!self.has_given_up(participation)? || !self.is_joined(user)?)
+        Ok(!self.has_given_up(participation)? || !self.is_listed_as_joined(user)?)
     }
 
     /// Whether we have the history since `event`, and so any redaction of it.
@@ -79,6 +81,24 @@ impl View {
             }
         }
         Ok(since)
+    }
+
+    /// Whether `message` may have been redacted in an absence that is still awaited, and `server` was not there for it.
+    pub(in crate::view) fn is_behind_an_absence(
+        &self,
+        server: &ServerName,
+        message: &Event,
+        basis: &Basis,
+    ) -> Result<bool> {
+        let present = self.status.log_end.participation();
+        if message.state_key().is_some()
+            || basis.meta.log_index.is_none_or(|row| row.participation() >= present)
+        {
+            return Ok(false);
+        }
+        let then = basis.before.state().map(|it| it.known_on(self, server)).transpose()?;
+        Ok(self.history_since(message.index)? == HistorySince::Awaited
+            && then.is_none_or(|it| it.joined == 0))
     }
 
     fn has_given_up(&self, participation: u32) -> Result<bool> {

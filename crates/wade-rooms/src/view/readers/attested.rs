@@ -1,18 +1,18 @@
 //! What the [attested changes](crate::attested) close, and which keyless ones may become such.
 
-use std::{cmp::Reverse, collections::HashSet, sync::Arc};
+use std::sync::Arc;
 
-use ruma::{EventId, ServerName, UserId, events::StateEventType};
-use serde::Deserialize;
+use ruma::{ServerName, events::StateEventType};
 use wade_graph::{
-    AuthEvents, Entry, Event, EventHash, Graph, HistoryVisibility, Membership, Pdu, Prefix,
-    RoomState, Slot,
+    AuthEvents, Entry, Event, Graph, HistoryVisibility, Membership, Pdu, Prefix, RoomState,
 };
 use wade_store::rooms::LogIndex;
 
 use super::Basis;
 use crate::{
     AttestedChange, Descent, Result, View,
+    attested::{is_replaced_in, not_undone_by},
+    gate::is_unvouched,
     more_readers::{Access, access},
     our_join,
     restrictions::Restriction,
@@ -76,7 +76,7 @@ impl View {
                 let removals = attested.map(|it| &it.event).chain([change]).collect();
                 Ok(!not_undone_by(&line, removals).contains(&change.hash()))
             }
-            _ => self.is_replaced_in(state, change),
+            _ => is_replaced_in(self, state.known(), change),
         }
     }
 
@@ -87,24 +87,6 @@ impl View {
             has_a_ban |= member?.membership == Some(Membership::Ban);
         }
         Ok(!self.status.acl.allows(server) || has_a_ban && !self.is_in_room(server)?)
-    }
-
-    /// Whether an attested change would have the room refuse a join of `user`.
-    pub fn may_refuse(&self, user: &UserId) -> Result<bool> {
-        let (attested, state, slot) =
-            (&self.status.attested, self.status.state, Slot::member(user));
-        if !attested.closes_anything() {
-            return Ok(false);
-        }
-        let member = state.known().get(self, slot)?;
-        for ban in attested.in_slot(slot).filter(|it| is_ban(&it.event)) {
-            if !self.has_replaced(ban)? {
-                return Ok(true);
-            }
-        }
-        Ok(self.is_denied_by_attested(user.server_name())?
-            || access(member) == Access::Out
-                && !self.standing_in(state, StateEventType::RoomJoinRules)?.is_empty())
     }
 
     /// The strictest attested history visibility that may be in force at `event`, if any.
@@ -122,7 +104,7 @@ impl View {
     }
 
     /// Whether `server` might not be given `event` if the attested changes counted.
-    pub(super) fn is_closed_by_attested(
+    pub(in crate::view) fn is_closed_by_attested(
         &self,
         server: &ServerName,
         event: &Event,
@@ -178,23 +160,19 @@ impl View {
             return Ok(false);
         }
         let line = self.member_line(self.event(member.event)?, usize::MAX)?;
-        if self.removals_after(&line).iter().any(|it| it.may_precede(event, row)) {
+        if self
+            .status
+            .attested
+            .removals_after(member.slot, &line)
+            .iter()
+            .any(|it| it.may_precede(event, row))
+        {
             return Ok(true);
         }
         let Some(join) = walk_in(&line) else { return Ok(false) };
         let row = self.meta(join.index)?.log_index;
         Ok(join.sender().server_name() != self.status.us
             && rules.iter().any(|it| it.may_precede(join, row)))
-    }
-
-    /// The attested leaves and bans that a user's `line` of member events has not undone.
-    fn removals_after(&self, line: &[Arc<Event>]) -> Vec<&AttestedChange> {
-        let slot = line.first().and_then(|it| it.slot());
-        let mut removals =
-            Vec::from_iter(slot.iter().flat_map(|&it| self.status.attested.in_slot(it)));
-        let standing = not_undone_by(line, removals.iter().map(|it| &it.event).collect());
-        removals.retain(|it| standing.contains(&it.event.hash()));
-        removals
     }
 
     fn is_denied_by_attested(&self, server: &ServerName) -> Result<bool> {
@@ -204,62 +182,14 @@ impl View {
 
     /// The attested restrictions of a `kind` that `state` has not replaced.
     fn standing_in(&self, state: RoomState, kind: StateEventType) -> Result<Vec<&AttestedChange>> {
-        let (attested, mut standing) = (&self.status.attested, Vec::new());
-        if attested.closes_anything() {
-            for change in attested.in_slot(Slot::of(kind)) {
-                standing.extend((!self.is_replaced_in(state, &change.event)?).then_some(change));
-            }
-        }
-        Ok(standing)
+        self.status.attested.standing_in(self, state.known(), kind)
     }
-
-    /// A setting does not cite the one that it replaces, so only the depths that moderators gave them can tell.
-    fn is_replaced_in(&self, state: RoomState, change: &Pdu) -> Result<bool> {
-        let entry = change.slot().map(|slot| state.known().event(self, slot)).transpose()?;
-        Ok(entry.flatten().is_some_and(|it| it.depth() > change.depth()))
-    }
-}
-
-/// Those of a user's leaves and bans that their `line` of member events has not undone.
-fn not_undone_by(line: &[Arc<Event>], mut removals: Vec<&Pdu>) -> HashSet<EventHash> {
-    removals.sort_by_key(|it| Reverse(it.depth()));
-    let is_anothers = |it: &Pdu| it.target() != Some(it.sender());
-    let moderated = line.iter().filter(|it| is_anothers(it) && Restriction::of(it).is_some());
-    let last_moderated = moderated.map(|it| it.depth()).max();
-    // Only another user can replace a ban. An unban may have no key either.
-    let mut cited: HashSet<(&EventId, bool)> = HashSet::new();
-    for member in line {
-        cited.extend(member.auth_events().iter().map(|id| (&**id, is_anothers(member))));
-    }
-    let mut standing = HashSet::new();
-    for event in removals {
-        if last_moderated > Some(event.depth())
-            || cited.contains(&(event.id(), true))
-            || cited.contains(&(event.id(), false)) && !is_ban(event)
-            || line.iter().any(|it| it.hash() == event.hash())
-        {
-            cited.extend(event.auth_events().iter().map(|id| (&**id, is_anothers(event))));
-        } else {
-            standing.insert(event.hash());
-        }
-    }
-    standing
-}
-
-fn is_ban(event: &Pdu) -> bool {
-    event.membership() == Some(Membership::Ban)
 }
 
 /// The join that began the stay at the head of `line`, if only a public room would have allowed it.
 fn walk_in(line: &[Arc<Event>]) -> Option<&Arc<Event>> {
-    #[derive(Deserialize)]
-    struct Content {
-        join_authorised_via_users_server: Option<String>,
-    }
     let stay = line.iter().take_while(|it| it.membership() == Some(Membership::Join)).count();
     let (join, before) = (&line[stay.checked_sub(1)?], line.get(stay));
-    let authorizer =
-        join.content_as::<Content>().and_then(|it| it.join_authorised_via_users_server);
     let was_invited = before.is_some_and(|it| it.membership() == Some(Membership::Invite));
-    (authorizer.is_none() && !was_invited).then_some(join)
+    (is_unvouched(join) && !was_invited).then_some(join)
 }

@@ -9,6 +9,7 @@ mod absences;
 mod attested;
 mod basis;
 mod foreseen;
+mod gate;
 mod removed_servers;
 mod servers;
 mod stays;

@@ -46,7 +46,9 @@ impl View {
         }
         match (self.standing(server)?, basis.before) {
             (Access::Removed(removal), _) if !removal.covers(event.index) => Ok(Share::Nothing),
-            (Access::Member | Access::Removed(_), _) if is_its_own => Ok(Share::All),
+            (Access::Member | Access::Restricted | Access::Removed(_), _) if is_its_own => {
+                Ok(Share::All)
+            }
             (Access::Removed(removal), _)
                 if !self.is_from_before(&removal, server, event, basis)? =>
             {
@@ -58,7 +60,7 @@ impl View {
                     Share::Nothing
                 })
             }
-            (Access::Member | Access::Removed(_), _) => {
+            (Access::Member | Access::Restricted | Access::Removed(_), _) => {
                 self.share_with_member(server, event, basis)
             }
             // We may have lost sight of it since, by leaving and coming back.
@@ -162,7 +164,9 @@ impl View {
     ) -> Result<Share> {
         if self.seems_out_by(server, event, basis)?
             || self.is_unlisted_by_a_witness(server)?
+            || self.awaits_a_second_word_on(server, event)?
             || self.is_closed_by_attested(server, event, basis)?
+            || self.is_behind_an_absence(server, event, basis)?
         {
             return Ok(Share::Undecided);
         }
@@ -178,6 +182,7 @@ impl View {
         // History visibility does not apply to a sticky event. Others' wait until we are sure of the members.
         if self.is_sticky(event)?
             && self.is_open_to(server)?
+            && !self.restricts_server(server)?
             && (event.sender().server_name() == self.status.us
                 || !self.status.state.is_partial() && !self.status.awaits_witnesses)
         {
@@ -211,6 +216,17 @@ impl View {
             Before::Unknown if !basis.meta.fails_auth_events => Share::Undecided,
             Before::Unknown => Share::Redacted,
         })
+    }
+
+    /// Whether the witnesses are being asked for their lists, and `server` is none of them.
+    fn awaits_a_second_word_on(&self, server: &ServerName, event: &Event) -> Result<bool> {
+        let is_our_setting =
+            event.membership().is_none() && event.author() == Some(&self.status.us);
+        Ok(self.status.awaits_second_list
+            && (event.state_key().is_none() || is_our_setting)
+            && self.status.is_unwitnessed()
+            && !self.is_resident(server)
+            && !self.is_named(server)?)
     }
 
     /// Whether only the resident's list has `server`, and no witness has been heard on a full state.

@@ -27,11 +27,13 @@ impl View {
         let Some(joined_until) = self.joined_until_under(seal, user, joined_until)? else {
             return Ok(false);
         };
-        if self.may_follow_an_attested_removal(user, entry)? {
+        if self.is_held_before(user, entry.log_index) && event.target() != Some(user)
+            || self.may_follow_an_attested_removal(user, entry)?
+        {
             return Ok(false);
         }
         // History visibility does not apply to it (Client-Server API, "Sticky Events").
-        if joined_until == LogIndex::MAX && self.is_sticky(event)? {
+        if joined_until == LogIndex::MAX && self.is_sticky(event)? && !self.may_be_out(user)? {
             return Ok(true);
         }
         let (basis, is_about_user) = (self.basis_of_entry(entry)?, event.target() == Some(user));
@@ -122,6 +124,12 @@ impl View {
         later_join.map_or(Ok(false), |join| self.is_seen_to_follow(&entry.event, join))
     }
 
+    /// Whether any removal without a final verdict may have ended the stay of `user`, whoever has sent it.
+    fn may_be_out(&self, user: &UserId) -> Result<bool> {
+        let join = self.status.state.known().get(self, Slot::member(user))?.filter(is_join);
+        join.map_or(Ok(false), |it| self.may_be_ended(it, &self.status.restrictions.unsettled()))
+    }
+
     /// Whether `entry` came after a removal of `user` which provisional state has not counted, perhaps for a forgery.
     fn may_follow_a_rejected_removal(
         &self,
@@ -142,17 +150,17 @@ impl View {
         Ok(is_in_doubt && entry.event.sender() != user && self.was_withheld(entry.event.index)?)
     }
 
-    /// Whether `entry` is a message that may follow a removal of `user` which a witness has, and not all our states.
+    /// Whether `entry` may follow a removal of `user` which a witness has, and not all our states.
     fn may_follow_an_attested_removal(&self, user: &UserId, entry: &LogEntry) -> Result<bool> {
         let (event, now) = (&entry.event, self.status.state);
         if !self.status.attested.has_a_removal_on(user.server_name())
             || event.sender() == user
-            || event.state_key().is_some()
+            || event.target() == Some(user)
             || self.was_open_to_syncs(entry)?
         {
             return Ok(false);
         }
-        let is_open_on_return = self.is_joined(user)?
+        let is_open_on_return = self.is_listed_as_joined(user)?
             && self.visibility_at(event, entry.state)? >= HistoryVisibility::Shared;
         let is_ended_in = |state: RoomState| match state.known().get(self, Slot::member(user))? {
             Some(member) => self.is_ended_by_attested(member, state, event, Some(entry.log_index)),

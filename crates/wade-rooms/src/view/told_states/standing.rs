@@ -37,7 +37,7 @@ impl View {
         Ok(state.tally(self, Prefix::server(server))?.joined > 0)
     }
 
-    pub(super) fn is_resident(&self, server: &ServerName) -> bool {
+    pub(in crate::view) fn is_resident(&self, server: &ServerName) -> bool {
         self.status.via.first().is_some_and(|resident| resident == server)
     }
 
@@ -45,7 +45,7 @@ impl View {
         Ok(self.moderators_servers(MAX_MODERATORS)?.iter().any(|it| it == server))
     }
 
-    fn is_named(&self, server: &ServerName) -> Result<bool> {
+    pub(in crate::view) fn is_named(&self, server: &ServerName) -> Result<bool> {
         Ok(self.status.via.iter().any(|it| it == server) || self.has_moderator(server)?)
     }
 

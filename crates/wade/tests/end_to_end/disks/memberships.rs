@@ -223,7 +223,12 @@ async fn a_lost_join_is_answered_with_503_until_a_peer_has_said_whether_it_count
     put_data_back(&copy, home).await;
     let leave = bob.post(&format!("/rooms/{kept}/leave"), json!({})).await;
     let state = bob.get(&format!("/rooms/{kept}/state")).await;
-    for answer in [leave, state, bob.try_say(kept, "Too soon").await] {
+    let (typing, event) = (bob.types(kept, 1000).await, bob.event(kept, "$any").await);
+    let report = bob.post(&format!("/rooms/{kept}/report/$any"), json!({})).await;
+    let receipt = bob.reads(kept, "m.read", "$any", json!({})).await;
+    for answer in
+        [leave, state, typing, event, report, receipt, bob.try_say(kept, "Too soon").await]
+    {
         answer.refused(503, "ORG.RIVERBENDCOMMONS.CATCHING_UP");
     }
 

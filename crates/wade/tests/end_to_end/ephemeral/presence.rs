@@ -1,7 +1,7 @@
 use serde_json::{Value, json};
 
 use super::{Scene, send_edu};
-use crate::harness::{Puppet, User, World, eventually};
+use crate::harness::{Puppet, Server, User, World, eventually};
 
 fn presence_of<'s>(sync: &'s Value, user: &User) -> &'s Value {
     let mut events = sync["presence"]["events"].as_array().into_iter().flatten();
@@ -27,6 +27,31 @@ async fn presence_reaches_those_who_share_a_room_and_nobody_else() {
     let sync = cat.sync(sync["next_batch"].as_str()).await;
     assert_eq!(presence_of(&sync, &ada)["status_msg"], "Soldering");
     host.until(|sync| presence_of(sync, &cat)["presence"] == "online").await;
+}
+
+#[tokio::test]
+async fn a_partial_state_shows_nobody_the_presence_of_a_user_whom_it_may_omit() {
+    let world = World::new();
+    let mut home = Server::new(&world);
+    home.set("presence.enabled", true);
+    let ((hub, gate), home) = tokio::join!(world.gated_wade(), home.started());
+    let (ada, stranger, bob) = tokio::join!(hub.user("ada"), hub.user("xena"), home.user("bob"));
+    let room = ada.create_public_room().await;
+    ["/state_ids/", "/state/"].iter().for_each(|path| gate.hold(path));
+    bob.join(&room, hub.name()).await;
+    bob.sees(&room, &ada.say(&room, "Welcome").await).await;
+    let since = bob.sync(None).await["next_batch"].as_str().unwrap().to_owned();
+
+    let update =
+        |user: &User| json!({ "user_id": user.id, "presence": "online", "last_active_ago": 0 });
+    let updates = json!({ "push": [update(&stranger), update(&ada)] });
+    send_edu(&Puppet::in_place_of(&world, &hub), &home, "m.presence", updates).await;
+
+    let has_ada = |sync: &Value| {
+        assert!(presence_of(sync, &stranger).is_null(), "{sync}");
+        !presence_of(sync, &ada).is_null()
+    };
+    bob.following(since).until(has_ada).await;
 }
 
 #[tokio::test]

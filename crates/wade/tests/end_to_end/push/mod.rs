@@ -1,7 +1,7 @@
 //! Push rules, unread counts and pushers.
 
 mod counts;
-mod pushers;
+pub(crate) mod pushers;
 mod rules;
 
 use serde_json::{Value, json};

@@ -22,8 +22,8 @@ const PATH: &str = "/_matrix/push/v1/notify";
 const UNLUCKY: &str = "Unlucky";
 
 /// A push gateway that rejects the pushkey `stale`, and fails on a message whose body is no string.
-struct Gateway {
-    url: String,
+pub(crate) struct Gateway {
+    pub(crate) url: String,
     is_down: Arc<AtomicBool>,
     /// It fails on [`UNLUCKY`], as if that had gone to the dead one of two machines.
     is_unsteady: Arc<AtomicBool>,
@@ -33,7 +33,7 @@ struct Gateway {
 }
 
 impl Gateway {
-    async fn start() -> Self {
+    pub(crate) async fn start() -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}{PATH}", listener.local_addr().unwrap());
         let (is_down, (sender, calls)) = (Arc::<AtomicBool>::default(), mpsc::unbounded_channel());
@@ -61,7 +61,7 @@ impl Gateway {
         in_time("the gateway is called", self.calls.recv()).await.unwrap()
     }
 
-    async fn taken(&mut self) -> Value {
+    pub(crate) async fn taken(&mut self) -> Value {
         loop {
             if let (notification, true) = self.call().await {
                 return notification;
@@ -70,7 +70,7 @@ impl Gateway {
     }
 }
 
-async fn set_pusher(user: &User, pushkey: &str, data: Value) -> Answer {
+pub(crate) async fn set_pusher(user: &User, pushkey: &str, data: Value) -> Answer {
     let pusher = json!({
         "kind": "http", "app_id": "org.example.app", "pushkey": pushkey, "data": data,
         "app_display_name": "App", "device_display_name": "Phone", "lang": "en",

@@ -175,6 +175,29 @@ async fn a_threads_count_does_not_tell_a_user_how_much_was_said_while_they_were_
 }
 
 #[tokio::test]
+async fn a_threads_count_leaves_out_a_reply_that_has_crossed_its_readers_join() {
+    let scene = Scene::new().await;
+    let Scene { server, ada, cleo, room, member, .. } = &scene;
+    let before = ada.say(room, "Who is coming?").await;
+    cleo.join(room, server.name()).await;
+    let root = ada.say(room, "An open word").await;
+    let content = json!({ "m.relates_to": { "rel_type": "m.thread", "event_id": root } });
+    let auth = [&member.join, &member.rules[0]];
+    let fields = json!({ "auth_events": auth, "prev_events": [before], "content": content });
+    let crossed = event(&member.server, room, fields);
+    push(&member.server, server.name(), [crossed.clone()]).await.ok();
+    ada.sees(room, &crossed.0).await;
+
+    let reply = cleo.send(room, "m.room.message", content).await;
+
+    let count = async || {
+        let thread = &cleo.event(room, &root).await.ok()["unsigned"]["m.relations"]["m.thread"];
+        thread["count"].as_u64().filter(|_| thread["latest_event"]["event_id"] == reply)
+    };
+    assert_eq!(eventually("the thread has her reply", count).await, 1);
+}
+
+#[tokio::test]
 async fn a_message_from_before_a_users_join_does_not_notify_them_by_arriving_after_it() {
     let mut scene = Scene::new().await;
     let Scene { server, ada, cleo, room, member, .. } = &scene;

@@ -22,6 +22,7 @@ mod odd_events;
 mod persistent_floods;
 mod planted_keys;
 mod rates;
+mod restrictions;
 mod slow_readers;
 mod spaces;
 mod standing;

@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
+use wade_protocol::fast_join::PREFERENCE;
 
 use super::credentials::{PUBLIC, Route};
 use crate::{
@@ -40,7 +41,7 @@ const OPEN_TO_THE_SUSPENDED: &[&str] = &[
     "/user_directory/",
 ];
 
-fn needs_a_user(route: &&Route) -> bool {
+pub(super) fn needs_a_user(route: &&Route) -> bool {
     !route.is_for_servers() && !route.is_in(PUBLIC) && !route.path.contains("/appservice/")
 }
 
@@ -48,7 +49,7 @@ fn is_for_admins(route: &Route) -> bool {
     !route.path.starts_with("/_matrix/") || route.path.contains("/admin/")
 }
 
-async fn call(client: &Client, route: &Route, target: &str, body: &Value) -> Answer {
+pub(super) async fn call(client: &Client, route: &Route, target: &str, body: &Value) -> Answer {
     let body = if route.method == "GET" { String::new() } else { body.to_string() };
     client.request(route.method.parse().unwrap(), target, body).await
 }
@@ -173,6 +174,14 @@ async fn every_route_that_servers_sign_refuses_a_denied_member() {
             signed(&dialler, (&denied, server.name()), &route.method, &target, &json!({})).await;
         assert_eq!(answer.status, 403, "{route:?}");
     }
+
+    // An open room answers a fast join before it has the applicant's key.
+    let stranger = Puppet::on_another_host(&world).await;
+    let target = format!("/_matrix/federation/v1/make_join/{room}/{}?ver=12", stranger.user());
+    let header = x_matrix(&stranger.identity, server.name(), "GET", &target, None);
+    let mut wire = dialler.dial(0).await.unwrap();
+    wire.request("GET", &target, &format!("{header}\r\nPrefer: {PREFERENCE}"), "").await;
+    assert_eq!(wire.answer().await.unwrap().status, 403);
 }
 
 #[tokio::test]
@@ -242,7 +251,7 @@ async fn say_secrets(eve: &User, room: &str, root: String) -> Vec<String> {
 }
 
 /// The routes that tell `reader` the secret. They must tell the text of the first event.
-async fn telling(
+pub(super) async fn telling(
     routes: &[Route],
     reader: &User,
     (room, eve): (&str, &User),

@@ -2,6 +2,7 @@
 
 pub(super) mod attested;
 mod bridges;
+mod gated;
 mod guesses;
 pub(crate) mod hidden_rows;
 mod known_ancestors;
@@ -14,7 +15,7 @@ mod unproven_power;
 use std::sync::Arc;
 
 use self::{
-    attested::AttestedChanges, bridges::Bridges, restrictions::HeldRestrictions,
+    attested::AttestedChanges, bridges::Bridges, gated::Gated, restrictions::HeldRestrictions,
     soft_failures::SoftFailures, unconfirmed_auth::UnconfirmedAuth, unproven_power::UnprovenPower,
 };
 use super::{
@@ -32,6 +33,7 @@ pub(crate) struct Evidence {
     pub(crate) forgeries: Saved<Forgeries>,
     pub(crate) restrictions: HeldRestrictions,
     pub(crate) attested: AttestedChanges,
+    pub(crate) gated: Gated,
     pub(crate) soft_failures: SoftFailures,
 }
 
@@ -45,6 +47,7 @@ impl Evidence {
             forgeries: Saved::load(cache, "forgeries")?,
             restrictions: HeldRestrictions::load(cache)?,
             attested: AttestedChanges::load(cache)?,
+            gated: Gated::load(cache)?,
             soft_failures: SoftFailures::load(cache)?,
         })
     }
@@ -59,6 +62,7 @@ impl_part!(Evidence {
         forgeries,
         restrictions,
         attested,
+        gated,
         soft_failures,
     ],
 });

@@ -95,6 +95,7 @@ impl HeldRestrictions {
             let event = event_id.as_deref().and_then(EventHash::of).unwrap_or(EventHash([0; 32]));
             let member = Slot::member(user_id);
             if self.list.reported.insert_unseen(Restriction::removal(member, event)) {
+                self.list.awaited.insert_unseen(Restriction::removal(member, event));
                 self.reported.removals.push((member, event));
             }
         }
@@ -107,6 +108,7 @@ impl HeldRestrictions {
     /// The gap that they were reported from is not going to be filled.
     pub(crate) fn keep_reported(&mut self) {
         self.reported.kept = self.reported.removals.len();
+        self.list.awaited = Default::default();
     }
 
     /// No message that was shown ahead lacks its state.
@@ -119,9 +121,12 @@ impl HeldRestrictions {
     }
 
     fn list_reported(&mut self) {
-        self.list.reported = Default::default();
-        for &(member, event) in &self.reported.removals {
+        (self.list.reported, self.list.awaited) = Default::default();
+        for (nth, &(member, event)) in self.reported.removals.iter().enumerate() {
             self.list.reported.insert_unseen(Restriction::removal(member, event));
+            if nth >= self.reported.kept {
+                self.list.awaited.insert_unseen(Restriction::removal(member, event));
+            }
         }
     }
 

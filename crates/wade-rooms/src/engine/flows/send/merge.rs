@@ -51,7 +51,7 @@ impl Engine {
             let draft = dummy_of(sender);
             let built = self.build_after(&parents, &draft, now);
             match built.and_then(|event| self.admit(self.deepen(&draft, event, depth)?)) {
-                Err(error @ Error::Unauthorized(_)) => refusal = error,
+                Err(error @ (Error::Unauthorized(_) | Error::Restricted)) => refusal = error,
                 outcome => return outcome.map(|event| event.id().to_owned()),
             }
             may_send |= self.build_after(&self.present.heads.to_cite(), &draft, now).is_ok();

@@ -1,0 +1,14 @@
+# A newcomer sent a private message to a banned server, on a stale resident's word
+
+**Found by** a review.
+
+**How it showed.** The resident had not heard of a ban. The newcomer's first message went to the banned server, before the founder's server had given its list.
+
+**The cause.** The lists were asked for beside the first message, and nothing waited for them. A stale witness's list could also add a server.
+
+**The fix.** In a room that is not open, our messages and settings go only to the witnesses until their lists have come, for 2 s at most. They stay owed to the others.
+The witnesses get them at once, since one that is cut off from the resident learns of our join only so. Outside a public room no list adds a server.
+
+**The tests.** `only_witnesses_are_sent_a_message_while_a_second_list_is_awaited` and `no_witnesses_list_adds_a_reader_to_a_private_room`.
+
+**The cost.** A closed room's first message reaches the other servers a round trip later, or 2 s if a witness is dead. A server that a private room's resident has not heard of gets it at full state.
