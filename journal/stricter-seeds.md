@@ -40,3 +40,13 @@ It stays an open bug, `WithheldThoughShared`, and fails its seeds. Two cures are
 |---|---|---|
 | 107001772 | A dead server's knock that only the hostile member held was not taken for keyless, so the oracle knew no state without it. | Any event that some disk holds can be keyless. If no server has a state that the oracle allows, the nearest may have the keyless events that they could not store, as it may when some have. |
 | 107000952 | A message came in one commit with the join that had lost, and `LostJoin` is thought to want the join on the disk before. | Unchanged. The plot passes in 20 schedules on today's build, so that guess could not be tried. |
+
+## What the usual seeds then met
+
+Each change to the server deals them anew, so these are from several builds.
+
+| seed | what happened | outcome |
+|---|---|---|
+| 64, 87, 89, 284 | A member lacks a message behind a lost parent, as above. | open |
+| 196 | A latecomer lacked a dead server's leave, which a witness's state had lacked. | It passes since [that witness is asked for the event](bugs/an-honest-witness-struck-a-dead-servers-join.md). |
+| 219 | A moderator's redaction of a join crossed their kick, and every member voided it. A latecomer got both in its first screen, and applied it. The room had many heads, so we infer that some of the kick's ancestors were unfetched, and it could not tell that the two had crossed. | open, as `UnevenRedaction` |

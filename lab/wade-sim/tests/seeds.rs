@@ -3,11 +3,33 @@
 use std::{collections::BTreeMap, process::Command};
 
 /// Those of the usual seeds that meet an open bug on this build. Each must fail in just that way.
-const KNOWN_FAILURES: &[KnownFailure] = &[KnownFailure {
-    seed: 95,
-    words: "saved: the room counts @ada:s2 in, and their own server does not",
-    issue: "Our user is banned or kicked here, and still joined on every other server",
-}];
+const KNOWN_FAILURES: &[KnownFailure] = &[
+    KnownFailure {
+        seed: 64,
+        words: "behind a lost parent, though history is shared",
+        issue: "That is so even if history is shared",
+    },
+    KnownFailure {
+        seed: 87,
+        words: "behind a lost parent, though history is shared",
+        issue: "That is so even if history is shared",
+    },
+    KnownFailure {
+        seed: 89,
+        words: "behind a lost parent, though history is shared",
+        issue: "That is so even if history is shared",
+    },
+    KnownFailure {
+        seed: 219,
+        words: "since only one has applied its redaction",
+        issue: "A state event is redacted on some servers only",
+    },
+    KnownFailure {
+        seed: 284,
+        words: "behind a lost parent, though history is shared",
+        issue: "That is so even if history is shared",
+    },
+];
 
 struct KnownFailure {
     seed: u64,
