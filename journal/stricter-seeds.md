@@ -34,11 +34,11 @@ So the cure trades a loss for a leak that had been [mended](giving-on-a-guess.md
 
 It stays an open bug, `WithheldThoughShared`, and fails its seeds. Two cures are untried: to give the message once its own author has denied having the parent, and an answer that gives its parents and is never shown.
 
-## Two faults of the check
+## Two seeds that were put down to the check
 
 | seed at `74815e76` | fault | now |
 |---|---|---|
-| 107001772 | A dead server's knock that only the hostile member held was not taken for keyless, so the oracle knew no state without it. | Any event that some disk holds can be keyless. If no server has a state that the oracle allows, the nearest may have the keyless events that they could not store, as it may when some have. |
+| 107001772 | A dead server's knock that only the hostile member held was not taken for keyless, so the oracle knew no state without it. | Unchanged. To take it for keyless was not enough: the choice of the final state and the latecomer would each have needed an excuse too. So the seed still fails, for the known issue of a dead server's last events. |
 | 107000952 | A message came in one commit with the join that had lost, and `LostJoin` is thought to want the join on the disk before. | Unchanged. The plot passes in 20 schedules on today's build, so that guess could not be tried. |
 
 ## What the usual seeds then met

@@ -61,7 +61,7 @@ impl<'a> Room<'a> {
             _ => None,
         }));
         let flagged = flags::check(world, record, &keyless, &claims).await?;
-        let state = final_state(world, record, &keyless, &claims, &flagged)?;
+        let state = final_state(world, record, &claims, &flagged)?;
         let counted = |is_wanted: fn(&AtHome) -> bool| {
             let people = answers.iter().filter(|(_, answer)| is_wanted(answer)).map(|it| it.0);
             Vec::from_iter(people.filter(|it| record.membership(&state, &it.client.id) == "join"))
@@ -227,7 +227,6 @@ async fn at_home(world: &World, client: &Client) -> Result<AtHome> {
 fn final_state(
     world: &World,
     record: &Record,
-    keyless: &BTreeSet<Id>,
     claims: &[(&Person, &NamedState)],
     flagged: &BTreeMap<Host, Doubt>,
 ) -> Result<NamedState> {
@@ -235,8 +234,8 @@ fn final_state(
     let (doubtful, firm): (Vec<(&Person, &NamedState)>, Vec<_>) =
         active.partition(|it| flagged.contains_key(&it.0.client.host));
     let are_firm = !firm.is_empty();
-    let voters = if are_firm { firm } else { doubtful };
-    let claims = Vec::from_iter(voters.iter().map(|it| it.1));
+    let claims = if are_firm { firm } else { doubtful };
+    let claims = Vec::from_iter(claims.iter().map(|it| it.1));
     let mut best: Option<(usize, NamedState)> = None;
     for state in record.histories_for_verdicts().flat_map(Record::final_states) {
         let state = state?;
@@ -262,16 +261,12 @@ fn final_state(
             }
         }
     }
-    if let Some(&(person, claim)) = voters.first().filter(|_| most == 0 && are_firm) {
-        let claim_beside =
-            |state: &NamedState| with_keyless(record, keyless, state, person.client.host, claim);
+    if let Some(&claim) = claims.first().filter(|_| most == 0 && are_firm) {
         let distance = |state: &NamedState| {
-            let claim = claim_beside(state);
             state.keys().chain(claim.keys()).filter(|&key| state.get(key) != claim.get(key)).count()
         };
         let allowed = record.histories_for_verdicts().flat_map(Record::final_states).flatten();
-        best = allowed.min_by_key(distance).unwrap_or_default();
-        agree(record, &claim_beside(&best), &best)
+        agree(record, claim, &allowed.min_by_key(distance).unwrap_or_default())
             .context("converge: all servers differ from the oracle's nearest state")?;
     }
     Ok(best)

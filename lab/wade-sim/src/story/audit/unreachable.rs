@@ -99,7 +99,7 @@ fn keyless(world: &World, record: &Record) -> Result<Vec<Id>> {
         let is_lacked =
             |it: &&Entry| without.iter().any(|host| it.holders.get(host) != Some(&Holding::Stored));
         let theirs = record.entries().filter(|it| it.pdu.origin() == Some(dead.host));
-        let surviving = theirs.filter(|it| !it.holders.is_empty());
+        let surviving = theirs.filter(|it| it.fate != Fate::Lost);
         keyless.extend(surviving.filter(is_lacked).map(|it| it.pdu.id()));
     }
     Ok(keyless)
