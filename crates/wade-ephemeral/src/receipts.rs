@@ -1,5 +1,6 @@
 //! Read receipts: public or private, and for a whole room or one thread.
 
+mod own;
 mod reserve;
 mod threads;
 mod unconfirmed;
@@ -20,6 +21,7 @@ use wade_rooms::{LogIndex, Room, View};
 use wade_store::{Batch, Store, StreamPosition, receipts::Receipt};
 
 use self::{
+    own::Progress,
     reserve::Reserve,
     unconfirmed::{Unconfirmed, is_withheld},
 };
@@ -84,14 +86,20 @@ impl Receipts {
         for of_room in receipts.chunk_by(|one, next| one.room_id == next.room_id) {
             let id = &of_room[0].room_id;
             let room = self.unconfirmed.may_be_in(id).then(|| self.sharing.room(id)).flatten();
-            let view = room.map(|room| room.view());
+            let view = room.as_ref().map(|room| room.view());
             let mark = view.as_ref().map(|view| view.mark(position)).transpose()?.flatten();
-            let then = view.zip(mark.map(|mark| mark.state));
+            let (then, mut awaits_the_state) = (view.zip(mark.map(|mark| mark.state)), false);
             for receipt in of_room {
                 match &then {
-                    Some((view, state)) if is_withheld(view, *state, &receipt.user_id)? => {}
+                    Some((view, state)) if is_withheld(view, *state, &receipt.user_id)? => {
+                        awaits_the_state = state.is_partial();
+                    }
                     _ => kept.push(receipt.clone()),
                 }
+            }
+            // They may be from an earlier stay, so that none has come to have the room watched.
+            if let Some(room) = room.filter(|_| awaits_the_state) {
+                self.unconfirmed.watch(room);
             }
         }
         Ok(kept)
@@ -115,9 +123,10 @@ impl Receipts {
             is_private: receipt_type != ReceiptType::Read,
             thread: thread_name(thread)?,
             event_id: event.to_string(),
-            log_index: Some(own_log_index(&room, event).await?),
+            log_index: None,
             time: MilliSecondsSinceUnixEpoch::now().get().into(),
         };
+        let (receipt, progress) = room.read(move |view| own::place(view, receipt)).await?;
         if let ReceiptThread::Thread(root) = thread {
             let (root, event) = (root.clone(), event.to_owned());
             if !room.read(move |view| threads::is_known(view, &root, event)).await? {
@@ -125,8 +134,12 @@ impl Receipts {
             }
         }
         let mut batch = Batch::default();
-        batch.set_receipt(&receipt, None);
-        match receipt.is_private {
+        match progress {
+            Progress::Further => batch.set_receipt(&receipt, None),
+            Progress::Renewed => batch.renew_receipt(&receipt),
+            Progress::None => return Ok(()),
+        }
+        match receipt.is_private || progress == Progress::Renewed {
             true => Ok(self.store.commit(batch).await.map(drop)?),
             false => self.sharing.commit_receipt(batch, &receipt).await,
         }
@@ -265,17 +278,4 @@ fn thread_name(thread: &ReceiptThread) -> Result<Option<String>> {
 fn log_index(view: &View, id: &EventId) -> wade_rooms::Result<Option<Option<LogIndex>>> {
     let meta = view.find(id)?.map(|event| view.meta(event.index)).transpose()?;
     Ok(meta.map(|meta| meta.log_index.or(meta.shown_early)))
-}
-
-/// An event outside the log, such as state from before a join, comes before all that is in it.
-async fn own_log_index(room: &Room, event: &EventId) -> Result<LogIndex> {
-    let event = event.to_owned();
-    let found = room.read(move |view| -> wade_rooms::Result<_> {
-        view.find(&event)?.map(|event| view.row_for_a_receipt(event.index)).transpose()
-    });
-    let found = found.await?;
-    match found.ok_or_else(|| MatrixError::not_found("No such event"))? {
-        Some(row) => Ok(room.read(move |view| view.last_row_read_with(row)).await?),
-        None => Ok(LogIndex::MIN),
-    }
 }

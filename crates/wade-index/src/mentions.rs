@@ -29,8 +29,8 @@ pub fn filed_until(view: &View, row: LogIndex) -> Result<LogIndex> {
     Ok(indexed.map_or(LogIndex::MIN, |it| Block::of(it.end).places().start))
 }
 
-/// The rows that may mention `user` or have one of their `keywords`, and those after them in which
-/// they spoke, oldest first.
+/// The rows that may mention `user` or have one of their `keywords`, and those in which they spoke,
+/// oldest first.
 pub fn rows_for<'q>(
     view: &View,
     user: &UserId,
@@ -47,11 +47,8 @@ pub fn rows_for<'q>(
         filed.map(|filed| filed.into_iter().map(|row| row..row.next()))
     };
     let mut found = blocks_with(view, &keywords, &rows)?;
-    for name in [user.as_str(), EVERYBODY] {
+    for name in [user.as_str(), EVERYBODY, &speech_of(user)] {
         found.extend(filed(name, rows.clone())?);
-    }
-    if let Some(first) = found.iter().map(|it| it.start).min() {
-        found.extend(filed(&speech_of(user), first..rows.end)?);
     }
     found.sort_unstable_by_key(|it| it.start);
     found.dedup_by(|next, last| {

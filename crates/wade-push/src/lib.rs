@@ -7,6 +7,7 @@
 mod evaluation;
 mod notifications;
 mod pushers;
+mod read_places;
 mod rules;
 mod timeline;
 mod unread;

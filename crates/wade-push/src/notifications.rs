@@ -2,6 +2,7 @@
 //! and rules, and what is kept in memory only saves doing so again.
 
 mod backlog;
+mod late;
 mod recent;
 mod room;
 mod stay;
@@ -47,6 +48,9 @@ const MAX_EVENTS_PER_ROOM: u64 = 10_000;
 /// How many rows of a new backlog are counted at once. The rest follows in smaller parts, between syncs.
 const BACKLOG_AT_ONCE: u64 = 100_000;
 const BACKLOG_IN_A_PART: u64 = 3000;
+/// After an outage or in a flood, a phone is told of this many of a room's newest notifications and
+/// this many of its newest highlights. More would only bury them.
+pub(crate) const MAX_PER_ROOM: usize = 20;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -239,9 +243,7 @@ impl Recipient<'_> {
     /// For a room that the user is in, at `mark` or later.
     pub fn counts(&mut self, view: &View, mark: Mark) -> Result<UnreadCounts> {
         self.advance(&[(view, mark)])?;
-        let (room, read) = (&self.user.rooms[view.id()], self.user.receipts.get(view.id()));
-        let read = read.map(|read| read.with_late_messages(view, room.last_late)).transpose()?;
-        Ok(room.unread.counts(&read.unwrap_or_default()))
+        Ok(self.user.rooms[view.id()].unread.counts())
     }
 
     /// Whether an event from `start` up to `mark` has notified the user, or shown that they have read one that had.
@@ -289,7 +291,7 @@ impl Recipient<'_> {
             Some((_, then)) if under(&then.preferences, row)?.is_empty() => Ok(false),
             _ => is_news(row),
         };
-        for row in room.unread.newest(start..mark.log_end, limit, is_wanted)? {
+        for row in room.unread.newest(view, start..mark.log_end, limit, is_wanted)? {
             found.extend(under(self.user.preferences(), row)?);
         }
         Ok(found)
@@ -316,7 +318,7 @@ impl Recipient<'_> {
         let start = view.mark(set_at)?.map(|it| it.log_end).unwrap_or_default();
         let end = earlier.log_end;
         let rows = start.max(LogIndex::start_of(end.participation())).min(end)..end;
-        for row in room.unread.newest(rows, limit, |row| Ok(at(earlier, row)?.is_empty()))? {
+        for row in room.unread.newest(view, rows, limit, |row| Ok(at(earlier, row)?.is_empty()))? {
             found.extend(at(mark, row)?);
         }
         Ok(found)
@@ -359,10 +361,20 @@ impl Recipient<'_> {
 
         let evaluated =
             store.map_in_parallel(rooms.iter().zip(known), |(&(view, mark), known)| {
+                let after = |room: &RoomProgress| {
+                    let start = room.evaluated_until.max(read(view).everywhere);
+                    live_stretches(view, start..mark.log_end)
+                };
                 let mut room = RoomProgress::resume(known, view, preferences, mark)?;
-                let start = room.evaluated_until.max(read(view).everywhere);
+                let mut stretches = after(&room)?;
+                // A row that is passed over may have redacted or answered what is counted.
+                let passes_over = |it: &Range<_>| first_evaluated(it.start, it.end) > it.start;
+                if room.unread.len() > 0 && stretches.iter().any(passes_over) {
+                    room = RoomProgress::resume(None, view, preferences, mark)?;
+                    stretches = after(&room)?;
+                }
                 let mut budget = BACKLOG_IN_A_PART;
-                for Range { start, end } in live_stretches(view, start..mark.log_end)? {
+                for Range { start, end } in stretches {
                     let passed_over = start..first_evaluated(start, end);
                     budget = if passed_over.is_empty() { budget } else { BACKLOG_AT_ONCE };
                     let mark = Mark { log_end: end, ..mark };

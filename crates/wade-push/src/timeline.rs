@@ -37,8 +37,8 @@ pub(crate) struct TimelineEvent {
     pub is_speech: bool,
     /// Whether it came too late for the sync timeline.
     pub is_late: bool,
-    /// Where the event is that it redacts, if it is a redaction that applies.
-    pub redacts: Option<LogIndex>,
+    /// The rows of the event that it redacts, if it is a redaction that applies.
+    pub redacts: Vec<LogIndex>,
     /// The entry, if only those who were in the room when it was sent may see it.
     restricted: Option<LogEntry>,
     weight: usize,
@@ -215,11 +215,12 @@ fn thread_of(
     Ok(parent.filter(|(_, is_reply)| *is_reply).map(|(root, _)| root))
 }
 
-fn redacted_by(view: &View, redaction: &Event) -> Result<Option<LogIndex>> {
+fn redacted_by(view: &View, redaction: &Event) -> Result<Vec<LogIndex>> {
     let target = redaction.redacts(view.version()).map(|id| view.find(&id)).transpose()?;
-    let Some(target) = target.flatten() else { return Ok(None) };
+    let Some(target) = target.flatten() else { return Ok(Vec::new()) };
     let applies = view.shown(view.event(target.index)?)?.redacted_because.is_some();
-    Ok(view.meta(target.index)?.log_index.filter(|_| applies))
+    let meta = view.meta(target.index)?;
+    Ok(meta.shown_early.into_iter().chain(meta.log_index).filter(|_| applies).collect())
 }
 
 #[derive(Clone)]

@@ -1,12 +1,17 @@
 //! The events in one room that have notified a user and that they have not read.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
-use roaring::RoaringTreemap;
+use roaring::{MultiOps, RoaringTreemap};
 use ruma::OwnedEventId;
 use serde::Serialize;
-use wade_rooms::{LogIndex, Result, View};
+use wade_rooms::{HistoryIndex, LogIndex, Result, View};
 use wade_store::receipts::Receipt;
+
+use crate::read_places::{ReadPlaces, Standing, Thread};
 
 /// What does not highlight is counted up to this many in a thread, which bounds a set at 200 kB.
 const MAX_PLAIN: u64 = 100_000;
@@ -33,14 +38,14 @@ impl UnreadCounts {
     }
 }
 
-/// The root of a thread, or `None` for the main timeline.
-type Thread = Option<OwnedEventId>;
-
-/// How far a user's receipts say that they have read. Each index is that of the first unread row.
+/// How far a user's receipts say that they have read. Each index is that of the first row that may be unread.
+/// A late row from there on goes by [its place](ReadPlaces).
 #[derive(Default)]
 pub(crate) struct ReadUpTo {
     pub everywhere: LogIndex,
     threads: BTreeMap<Thread, LogIndex>,
+    /// How many receipts have been added.
+    pub receipts: u64,
 }
 
 impl ReadUpTo {
@@ -52,19 +57,7 @@ impl ReadUpTo {
             Some(name) => self.threads.entry(name.try_into().ok()).or_default(),
         };
         *known = receipt.log_index.unwrap_or_default().next().max(*known);
-    }
-
-    /// Late messages can come after a receipt and belong before its event. Those that no timeline event
-    /// separates from it count as read, since a client has nothing later to send a receipt for. The
-    /// newest late message is at `last_late`.
-    pub(crate) fn with_late_messages(&self, view: &View, last_late: LogIndex) -> Result<Self> {
-        let extend =
-            |unread: LogIndex| match LogIndex::default().next() < unread && unread <= last_late {
-                true => view.last_row_read_with(unread.previous()).map(LogIndex::next),
-                false => Ok(unread),
-            };
-        let threads = self.threads.iter().map(|(thread, &it)| Ok((thread.clone(), extend(it)?)));
-        Ok(Self { everywhere: extend(self.everywhere)?, threads: threads.collect::<Result<_>>()? })
+        self.receipts += 1;
     }
 
     /// The user has spoken in `thread` at `row`.
@@ -92,19 +85,53 @@ struct Sets {
     /// The notifications that do not highlight.
     plain: RoaringTreemap,
     highlights: RoaringTreemap,
+    /// The plain ones that [the user had passed](Standing::Passed). They are pushed, and not counted: a client
+    /// has nothing later to send a receipt for.
+    passed: RoaringTreemap,
+    /// Those of the other three that came too late for a timeline. It may have more.
+    late: RoaringTreemap,
+}
+
+/// An event that notifies.
+#[derive(Clone, Copy)]
+pub(crate) struct Counted {
+    pub row: LogIndex,
+    pub highlights: bool,
+    pub is_late: bool,
 }
 
 impl Unread {
-    pub(crate) fn add(&mut self, thread: &Thread, event: LogIndex, highlights: bool) {
+    pub(crate) fn add(&mut self, thread: &Thread, Counted { row, highlights, is_late }: Counted) {
         let sets = self.0.entry(thread.clone()).or_default();
         let set = if highlights { &mut sets.highlights } else { &mut sets.plain };
-        set.insert(event.0);
+        set.insert(row.0);
+        if is_late {
+            sets.late.insert(row.0);
+        }
     }
 
     pub(crate) fn remove(&mut self, event: LogIndex) {
-        for Sets { plain, highlights } in self.0.values_mut() {
-            plain.remove(event.0);
-            highlights.remove(event.0);
+        self.0.values_mut().for_each(|sets| sets.remove(event));
+    }
+
+    /// The late rows that are counted.
+    pub(crate) fn late(&self) -> RoaringTreemap {
+        let counted = |sets: &Sets| &sets.late & (&sets.plain | &sets.highlights);
+        self.0.values().filter(|sets| !sets.late.is_empty()).map(counted).union()
+    }
+
+    /// Compares the `places` of some late rows, in the order of the log, with those that were `read`.
+    pub(crate) fn compare(&mut self, places: &[HistoryIndex], read: &ReadPlaces) {
+        let rows = RoaringTreemap::from_iter(places.iter().map(|it| it.row.0));
+        for (thread, sets) in &mut self.0 {
+            for row in &sets.late & &rows {
+                let place = places[places.partition_point(|it| it.row.0 < row)];
+                match read.standing(thread, place) {
+                    Standing::Read => sets.remove(place.row),
+                    Standing::Passed if sets.plain.remove(row) => _ = sets.passed.insert(row),
+                    Standing::Passed | Standing::Unread => {}
+                }
+            }
         }
     }
 
@@ -120,11 +147,16 @@ impl Unread {
     pub(crate) fn trim(&mut self, read: &ReadUpTo) {
         self.0.retain(|thread, sets| {
             sets.remove_before(read.in_thread(thread));
-            let first_kept = sets.plain.select(sets.plain.len().saturating_sub(MAX_PLAIN));
-            remove_below(&mut sets.plain, first_kept.unwrap_or(0));
-            // In a busy room nearly every event notifies, and as runs they take a few bytes.
-            sets.plain.optimize();
-            !(sets.plain.is_empty() && sets.highlights.is_empty())
+            for set in [&mut sets.plain, &mut sets.passed] {
+                remove_below(set, set.select(set.len().saturating_sub(MAX_PLAIN)).unwrap_or(0));
+                // In a busy room nearly every event notifies, and as runs they take a few bytes.
+                set.optimize();
+            }
+            let first = [&sets.plain, &sets.highlights, &sets.passed].map(RoaringTreemap::min);
+            let Some(first) = first.into_iter().flatten().min() else { return false };
+            remove_below(&mut sets.late, first);
+            sets.late.optimize();
+            true
         });
     }
 
@@ -150,42 +182,44 @@ impl Unread {
             .any(|sets| sets.plain.contains(event.0) || sets.highlights.contains(event.0))
     }
 
-    /// The newest `limit` wanted highlights in `rows`, and as many of all wanted notifications.
+    /// The newest `limit` wanted highlights in `rows`, and as many of all wanted notifications, oldest first.
     pub(crate) fn newest(
         &self,
+        view: &View,
         rows: Range<LogIndex>,
         limit: usize,
         is_wanted: impl Fn(LogIndex) -> Result<bool>,
     ) -> Result<Vec<LogIndex>> {
-        let mut found = RoaringTreemap::new();
-        let (mut notifications, mut highlights) = (RoaringTreemap::new(), RoaringTreemap::new());
-        for sets in self.0.values() {
-            notifications |= &sets.plain | &sets.highlights;
-            highlights |= &sets.highlights;
-        }
-        for set in [notifications, highlights] {
-            let newest = set.iter().rev().map(LogIndex).take_while(|&row| row >= rows.start);
-            let wanted = newest
-                .filter(|&row| row < rows.end)
-                .filter_map(|row| is_wanted(row).map(|is| is.then_some(row)).transpose());
-            for row in wanted.take(limit) {
-                found.insert(row?.0);
+        let within = |sets: fn(&Sets) -> Vec<&RoaringTreemap>| {
+            let mut all: RoaringTreemap = self.0.values().flat_map(sets).union();
+            all.remove_range(..rows.start.0);
+            all.remove_range(rows.end.0..);
+            all
+        };
+        let all = within(|it| vec![&it.plain, &it.highlights, &it.passed]);
+        let late = within(|it| vec![&it.late]) & &all;
+        let mut places = view.places_of(late.iter().map(LogIndex))?;
+        places.extend((&all - &late).iter().map(|row| HistoryIndex::of(LogIndex(row))));
+        places.sort_unstable();
+        let mut found = BTreeSet::new();
+        for set in [all, within(|it| vec![&it.highlights])] {
+            let newest = places.iter().rev().filter(|it| set.contains(it.row.0));
+            let wanted =
+                newest.filter_map(|&it| is_wanted(it.row).map(|is| is.then_some(it)).transpose());
+            for place in wanted.take(limit) {
+                found.insert(place?);
             }
         }
-        Ok(found.iter().map(LogIndex).collect())
+        Ok(found.into_iter().map(|place| place.row).collect())
     }
 
-    /// It must have been [trimmed](Self::trim). What is `read` beyond that covers no highlight, since a
-    /// mention must not pass for read by a receipt that was sent before it came.
-    pub(crate) fn counts(&self, read: &ReadUpTo) -> UnreadCounts {
+    /// It must have been [trimmed](Self::trim).
+    pub(crate) fn counts(&self) -> UnreadCounts {
         let mut all = UnreadCounts::default();
-        for (thread, Sets { plain, highlights }) in &self.0 {
-            let unread = read.in_thread(thread).0..;
+        for (thread, Sets { plain, highlights, .. }) in &self.0 {
             let highlight_count = highlights.len();
-            let counts = Counts {
-                notification_count: plain.range_cardinality(unread) + highlight_count,
-                highlight_count,
-            };
+            let counts =
+                Counts { notification_count: plain.len() + highlight_count, highlight_count };
             match thread {
                 _ if counts.notification_count == 0 => {}
                 Some(root) => drop(all.threads.insert(root.clone(), counts)),
@@ -197,19 +231,24 @@ impl Unread {
 
     /// Roughly the bytes of memory that it holds.
     pub(crate) fn weight(&self) -> usize {
-        self.0
-            .values()
-            .map(|sets| {
-                512 + 2 * (sets.plain.serialized_size() + sets.highlights.serialized_size())
-            })
-            .sum()
+        let bytes = |it: &Sets| {
+            [&it.plain, &it.highlights, &it.passed, &it.late].map(RoaringTreemap::serialized_size)
+        };
+        self.0.values().map(|sets| 512 + 2 * bytes(sets).iter().sum::<usize>()).sum()
     }
 }
 
 impl Sets {
+    fn each(&mut self) -> [&mut RoaringTreemap; 4] {
+        [&mut self.plain, &mut self.highlights, &mut self.passed, &mut self.late]
+    }
+
+    fn remove(&mut self, row: LogIndex) {
+        self.each().into_iter().for_each(|set| _ = set.remove(row.0));
+    }
+
     fn remove_before(&mut self, until: LogIndex) {
-        remove_below(&mut self.plain, until.0);
-        remove_below(&mut self.highlights, until.0);
+        self.each().into_iter().for_each(|set| remove_below(set, until.0));
     }
 }
 
@@ -223,13 +262,17 @@ fn remove_below(set: &mut RoaringTreemap, end: u64) {
 mod tests {
     use super::*;
 
+    fn live(row: u64, highlights: bool) -> Counted {
+        Counted { row: LogIndex(row), highlights, is_late: false }
+    }
+
     #[test]
     fn highlights_stay_unread_however_many_and_however_old_they_are() {
         let mut unread = Unread::default();
-        (0..200_000).for_each(|nth| unread.add(&None, LogIndex(50 * nth), true));
+        (0..200_000).for_each(|nth| unread.add(&None, live(50 * nth, true)));
         unread.trim(&ReadUpTo::default());
         let expected = Counts { notification_count: 200_000, highlight_count: 200_000 };
-        assert_eq!(unread.counts(&ReadUpTo::default()).main, expected);
+        assert_eq!(unread.counts().main, expected);
     }
 
     /// A user who is dropped from the cache has thousands of events evaluated again at each sync.
@@ -237,10 +280,10 @@ mod tests {
     fn a_busy_room_that_is_never_read_takes_little_memory() {
         let mut unread = Unread::default();
         for index in (0..20_000).filter(|index| index % 150 != 0) {
-            unread.add(&None, LogIndex(index), false);
+            unread.add(&None, live(index, false));
             unread.trim(&ReadUpTo::default());
         }
-        assert_eq!(unread.counts(&ReadUpTo::default()).main.notification_count, 19_866);
+        assert_eq!(unread.counts().main.notification_count, 19_866);
         assert!(unread.weight() < 2048, "{} bytes", unread.weight());
     }
 }

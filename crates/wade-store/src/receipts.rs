@@ -18,7 +18,7 @@ pub struct Receipt {
     pub thread: Option<String>,
     /// As it was given. Another server's may not even have the form of an event ID.
     pub event_id: String,
-    /// `None` if the event was not in the room's log when the receipt came.
+    /// All rows up to this one are read. `None` if the event was not in the room's log when the receipt came.
     pub log_index: Option<LogIndex>,
     /// In milliseconds since the Unix epoch.
     pub time: u64,
@@ -42,9 +42,23 @@ impl Store {
 
     /// A user's own receipts in one room.
     pub fn receipts_in(&self, user: &UserId, room: &RoomId) -> Result<Vec<Receipt>> {
-        let sql = "SELECT room_id, user_id, is_private, thread, event_id, log_index, time
+        Ok(self.dated_receipts_in(user, room)?.into_iter().map(|(_, it)| it).collect())
+    }
+
+    /// The same, each with the position at which it was last sent.
+    pub fn dated_receipts_in(
+        &self,
+        user: &UserId,
+        room: &RoomId,
+    ) -> Result<Vec<(StreamPosition, Receipt)>> {
+        let sql = "SELECT room_id, user_id, is_private, thread, event_id, log_index, time, position
                    FROM receipts WHERE user_id = ?1 AND room_id = ?2";
-        Ok(self.rows(sql, params![user, room])?.into_iter().map(receipt).collect())
+        let rows = self.database.query(sql, &[user.into(), room.into()])?;
+        let dated = rows.into_iter().map(|mut row| {
+            let (position,) = Row::read(Vec::from_iter(row.pop()))?;
+            Ok((position, receipt(Row::read(row)?)))
+        });
+        dated.collect()
     }
 
     /// For each room, the oldest `limit` public receipts that came after `since`, and the others of
@@ -88,7 +102,18 @@ impl Batch {
         self.touch(room, Kind::Receipts);
     }
 
-    /// A receipt never moves backwards. Given `max_threads`, the user keeps at most that many threads'
+    /// The user has sent a `receipt` that goes no further than their last, but which follows some late rows.
+    pub fn renew_receipt(&mut self, receipt: &Receipt) {
+        let (room, user) = (&*receipt.room_id, &*receipt.user_id);
+        self.push_at_position(
+            "UPDATE receipts SET position = ?5
+             WHERE user_id = ?1 AND room_id = ?2 AND is_private = ?3 AND thread = ?4",
+            params![user, room, receipt.is_private, receipt.thread.as_deref().unwrap_or_default()],
+        );
+        self.touch(user, Kind::Receipts);
+    }
+
+    /// A receipt never moves back to an earlier row. Given `max_threads`, the user keeps at most that many threads'
     /// receipts that have no place in the room's log, and loses the oldest.
     pub fn set_receipt(&mut self, receipt: &Receipt, max_threads: Option<u32>) {
         let Receipt { room_id, user_id, is_private, thread, event_id, log_index, time } = receipt;
@@ -99,7 +124,8 @@ impl Batch {
                 event_id = excluded.event_id, log_index = excluded.log_index,
                 time = excluded.time, position = excluded.position
              WHERE excluded.log_index IS NULL OR receipts.log_index IS NULL
-                OR excluded.log_index > receipts.log_index",
+                OR excluded.log_index > receipts.log_index
+                OR excluded.log_index = receipts.log_index AND excluded.event_id <> receipts.event_id",
             params![room, user, *is_private, thread, &**event_id, *log_index, *time],
         );
         if let Some(max_threads) = max_threads.filter(|_| thread.starts_with('$')) {

@@ -81,7 +81,9 @@ impl<'w> Plan<'w> {
         let view = &window.viewer.view;
         let mut in_timeline = HashMap::new();
         if window.ask.style == Style::StateBefore {
-            for LogEntry { event, state, .. } in timeline.entries.iter().rev() {
+            let mut as_they_came = Vec::from_iter(&timeline.entries);
+            as_they_came.sort_by_key(|entry| entry.log_index);
+            for LogEntry { event, state, .. } in as_they_came.into_iter().rev() {
                 let Some(slot) = event.slot() else { continue };
                 let before = state.known().get(view, slot)?.map(|entry| entry.event);
                 // The log remembers provisional states too.

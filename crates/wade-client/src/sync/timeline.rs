@@ -1,6 +1,6 @@
 //! The newest events of a window, none of which the device has been shown before.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use ruma::api::Direction;
 use wade_graph::{Event, EventIndex, Membership, Slot};
@@ -86,8 +86,10 @@ impl Timeline {
         // A client that follows the room hears of other late messages with the next notice.
         let searched_from = if timeline.limited { start } else { floor };
         let mut late = Vec::new();
+        // One that begins afresh has a late change in its state.
+        let is_owed = |event: &Event| has_notice || event.state_key().is_none();
         if (has_notice || ask.expands_timeline || window.start.followed().is_none())
-            && let Some(place) = viewer.view.last_late_place(searched_from..end.log_end)?
+            && let Some(place) = viewer.view.last_late_place(searched_from..end.log_end, is_owed)?
         {
             let mut place = place.max(start);
             if let Some(own) = echo.map(|it| it.row.max(start)).filter(|&own| own < place)
@@ -104,6 +106,7 @@ impl Timeline {
         timeline.limited |= ask.is_lost();
         timeline.entries.retain(|entry| shown_outside.as_deref() != Some(entry.event.id()));
         if ask.style == Style::StateBefore {
+            timeline.put_losers_first(window)?;
             timeline.leave_out_losers(window)?;
         }
         timeline.insert(late);
@@ -174,9 +177,36 @@ impl Timeline {
         Ok(self.entries.iter().rposition(is_ended))
     }
 
-    /// A client without `state_after` gives the timeline the last word on the state. So it cannot
-    /// be shown an event that would keep a slot which resolution gave to another. It is shown the
-    /// rest, or no message would reach it while a contested fork arrives (journal/one-writer-and-sync.md).
+    /// A client without `state_after` gives the timeline the last word on the state. So an event that has lost its
+    /// slot to an earlier entry goes before that, if all its parents do.
+    fn put_losers_first(&mut self, window: &Window) -> Result<()> {
+        let (view, mut winners) = (&window.viewer.view, HashMap::new());
+        for nth in 0..self.entries.len() {
+            let LogEntry { log_index, event, .. } = self.entries[nth].clone();
+            let Some(slot) = event.slot() else { continue };
+            if window.end.state.known().get(view, slot)?.is_some_and(|it| it.event == event.index) {
+                winners.insert(slot, log_index);
+            }
+            let Some(&won_at) = winners.get(&slot).filter(|&&row| row < log_index) else {
+                continue;
+            };
+            let at =
+                self.entries[..nth].iter().rposition(|it| it.log_index == won_at).unwrap_or(nth);
+            let mut may_go_first = true;
+            for parent in event.prev_events() {
+                let Some(parent) = view.find(parent)? else { continue };
+                may_go_first &= view.meta(parent.index)?.log_index < Some(won_at)
+                    || self.entries[..at].iter().rev().any(|it| it.event.index == parent.index);
+            }
+            if may_go_first {
+                self.entries[at..=nth].rotate_right(1);
+            }
+        }
+        Ok(())
+    }
+
+    /// It cannot be shown any other event that would keep a slot which resolution gave to another. It is shown
+    /// the rest, or no message would reach it while a contested fork arrives (journal/one-writer-and-sync.md).
     ///
     /// Nor can it be shown an event whose successor history visibility hides. That is no loser, so the
     /// timeline begins after it. If the filter hides the successor, it is left out as a loser is: a bot that

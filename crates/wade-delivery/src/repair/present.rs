@@ -42,6 +42,9 @@ const PAUSE: Duration = Duration::from_secs(1);
 const TIME_TO_GAIN: Duration = Duration::from_secs(10);
 const FEW_MESSAGES: u64 = 500;
 const PAUSE_WHEN_SHORT: Duration = Duration::from_mins(1);
+/// While the present is read, nothing but the pull fills the gap. So a witness is left after this many in a
+/// row that fail, and the room then seeks the parents of what it has shown, as it does among plain peers.
+const MOST_FAILED_PULLS: usize = 3;
 
 pub(super) struct Readings {
     /// A gap of more events than this is long.
@@ -61,6 +64,7 @@ enum End {
     Level,
     Silence,
     NotGaining,
+    PullFails(Failure),
 }
 
 fn age_of(date: MilliSecondsSinceUnixEpoch, now: MilliSecondsSinceUnixEpoch) -> Duration {
@@ -139,6 +143,10 @@ impl Round {
                     pause = PAUSE_WHEN_SHORT;
                     break;
                 }
+                Ok(End::PullFails(failure)) => {
+                    tracing::warn!(%room, %peer, "a witness does not give the gap: {failure}");
+                    pause = PAUSE_WHEN_SHORT;
+                }
                 Err(failure) => tracing::debug!(%room, "the present was not read: {failure}"),
             }
         }
@@ -199,19 +207,30 @@ impl Round {
     ) -> Result<End> {
         let (heads, long_gap) = (Mutex::new(first.heads.clone()), self.shared.readings.long_gap);
         let fill = pin!(async {
+            let mut failed = 0;
             loop {
                 let (before, heads) = (self.log_end(), heads.lock().clone());
-                match self.pull(&heads).await {
+                let failure = match self.pull(&heads).await {
                     // Much may have been said meanwhile.
-                    Ok(_) if self.log_end().saturating_sub(before) > long_gap => {}
-                    Ok(_) => break,
-                    Err(_) => time::sleep(PAUSE).await,
+                    Ok(_) if self.log_end().saturating_sub(before) > long_gap => {
+                        failed = 0;
+                        continue;
+                    }
+                    Ok(true) => return End::Level,
+                    Ok(false) => Failure::bad_answer(&self.peer, "its pages bring nothing new"),
+                    Err(failure) => failure,
+                };
+                let has_gained = self.log_end().saturating_sub(before) > long_gap;
+                failed = if has_gained { 1 } else { failed + 1 };
+                if failed == MOST_FAILED_PULLS {
+                    return End::PullFails(failure);
                 }
+                time::sleep(PAUSE).await;
             }
         });
         tokio::select! {
             biased;
-            () = fill => Ok(End::Level),
+            end = fill => Ok(end),
             end = self.read(request, first, &heads) => end,
         }
     }

@@ -14,6 +14,7 @@ use std::{
 
 use parking_lot::Mutex;
 use ruma::{OwnedRoomId, RoomId, UserId};
+use tokio::runtime::Handle;
 use wade_graph::{Membership, RoomState, Slot};
 use wade_rooms::{Room, View};
 use wade_store::{Batch, Store, StreamPosition};
@@ -33,12 +34,19 @@ pub(super) struct Unconfirmed {
     rooms: Arc<Mutex<HashMap<OwnedRoomId, bool>>>,
     /// Whether `rooms` has those from before the start.
     has_all_rooms: Arc<AtomicBool>,
+    /// A sync reads its rooms on threads of its own.
+    runtime: Handle,
 }
 
 impl Unconfirmed {
     /// Takes up again those of `rooms` that had such receipts when the server stopped.
     pub(super) fn start(store: Store, rooms: Vec<Room>) -> Self {
-        let unconfirmed = Self { store, rooms: Arc::default(), has_all_rooms: Arc::default() };
+        let unconfirmed = Self {
+            store,
+            rooms: Arc::default(),
+            has_all_rooms: Arc::default(),
+            runtime: Handle::current(),
+        };
         let ours = unconfirmed.clone();
         spawn_worker("unconfirmed receipts", async move {
             for room in rooms {
@@ -69,8 +77,12 @@ impl Unconfirmed {
         if std::mem::replace(self.rooms.lock().entry(id).or_default(), true) {
             return;
         }
-        let ours = self.clone();
+        let (ours, _entered) = (self.clone(), self.runtime.enter());
         spawn_worker("unconfirmed receipts", async move {
+            let mut batch = Batch::default();
+            batch.set_room_field(room.number(), FIELD, &true);
+            // It matters only to a restart.
+            ours.store.commit(batch).await.ok();
             room.until(|status| !status.state.is_partial() || !status.is_live()).await;
             ours.rooms.lock().insert(room.id().to_owned(), false);
             if let Err(error) = ours.sift(&room).await {

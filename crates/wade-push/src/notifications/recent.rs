@@ -109,7 +109,9 @@ impl Recipient<'_> {
         let mut rows = room.rows(self.user.preferences(), view, oldest..start)?;
         // From before the server's latest join, only the unread ones are listed.
         let limit = MAX_EVENTS_PER_ROOM as usize;
-        let unread = room.unread.newest(LogIndex::MIN..first_live, limit, |_| Ok(true))?;
+        let mut unread =
+            room.unread.newest(view, LogIndex::MIN..first_live, limit, |_| Ok(true))?;
+        unread.sort_unstable();
         rows.earlier.splice(..0, unread.into_iter().map(|row| row..row.next()));
         Ok((rows, is_filed))
     }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ruma::{UserId, events::TimelineEventType};
+use ruma::{UserId, api::Direction, events::TimelineEventType};
 use serde_json::{json, value::to_raw_value};
 use wade_graph::{EventIndex, RoomState, Slot};
 use wade_index::mentions;
@@ -10,22 +10,22 @@ use wade_rooms::{Display, LogIndex, Mark, Result, View};
 use wade_store::StreamPosition;
 
 use super::{
-    Notification, Preferences,
+    MAX_PER_ROOM, Notification, Preferences,
     backlog::{self, Backlog},
+    late::LateRows,
     stay::Stay,
 };
 use crate::{
     evaluation::{ParsedEvent, RoomContext, RoomRules, Rule},
     timeline::{Rows, TimelineEvent, Timelines},
-    unread::{ReadUpTo, Unread},
+    unread::{Counted, ReadUpTo, Unread},
 };
 
 pub(super) struct RoomProgress {
     pub unread: Unread,
     pub evaluated_until: LogIndex,
     pub stay: Stay,
-    /// The newest late message that has notified them.
-    pub last_late: LogIndex,
+    late: LateRows,
     /// The newest message that has changed what is unread.
     pub last_counted: Option<LogIndex>,
     /// How far the changes in memory had come when expiry or the backlog last changed what is unread.
@@ -82,7 +82,7 @@ impl RoomProgress {
             unread: Unread::default(),
             evaluated_until: stay.joined_at,
             stay,
-            last_late: LogIndex::MIN,
+            late: LateRows::default(),
             last_counted: None,
             recounted_at: None,
             backlog: Backlog::default(),
@@ -140,25 +140,32 @@ impl RoomProgress {
             self.backlog.add(passed_over.clone());
         }
         if start < mark.log_end {
-            let rows = self.rows(preferences, view, passed_over)?;
+            let mut rows = self.rows(preferences, view, passed_over.clone())?;
+            // Behind the rows of a long gap lie the room's newest messages.
+            if !passed_over.is_empty() {
+                let all = passed_over.start..mark.log_end;
+                let newest =
+                    view.shown_rows(all, Direction::Backward, Display::Live, MAX_PER_ROOM)?;
+                let newest = newest.iter().map(|it| it.log_index).filter(|&row| row < start);
+                rows.earlier.extend(newest.map(|row| row..row.next()));
+                rows.earlier.sort_by_key(|it| it.start);
+            }
             let earlier = self.earlier(preferences, view, &rows, mark)?;
             let evaluator = Evaluator::new(preferences, &earlier, view, &self.stay);
             timelines.visit(view, rows, mark, |event| {
-                event.redacts.into_iter().for_each(|target| self.unread.remove(target));
+                event.redacts.iter().for_each(|&target| self.unread.remove(target));
                 // Whoever speaks has read what came before ("Receiving notifications").
                 if event.parsed.sender == preferences.user_id && event.is_speech {
+                    let until = self.late.add_speech(view, event)?;
                     if !self.backlog.is_empty() {
-                        self.backlog.spoken.add_speech(&event.thread, event.log_index);
+                        self.backlog.spoken.add_speech(&event.thread, until);
                     }
-                    if self.unread.read_thread(&event.thread, event.log_index) {
+                    if self.unread.read_thread(&event.thread, until) {
                         self.last_counted = Some(event.log_index);
                     }
-                } else if let Some(highlights) = evaluator.counting(event)? {
-                    self.unread.add(&event.thread, event.log_index, highlights);
+                } else if let Some(counted) = evaluator.counting(event)? {
+                    self.unread.add(&event.thread, counted);
                     self.last_counted = Some(event.log_index);
-                    if event.is_late {
-                        self.last_late = event.log_index;
-                    }
                 }
                 Ok(())
             })?;
@@ -207,7 +214,7 @@ impl RoomProgress {
         mut budget: u64,
     ) -> Result<bool> {
         let horizon = view.status().horizon.shown_from;
-        self.unread.trim(read);
+        self.drop_what_is_read(view, preferences, read)?;
         let has_expired = self.unread.expire(horizon);
         let before = self.unread.len();
         self.backlog.drop_before(horizon.max(read.everywhere));
@@ -216,9 +223,14 @@ impl RoomProgress {
             budget = budget.saturating_sub(step.cost);
             let rows = Rows { earlier: step.rows, start: mark.log_end };
             self.count_old(timelines, preferences, (view, mark), rows)?;
-            self.unread.trim(read);
+            self.drop_what_is_read(view, preferences, read)?;
         }
         Ok(has_expired || self.unread.len() != before)
+    }
+
+    fn drop_what_is_read(&mut self, view: &View, of: &Preferences, read: &ReadUpTo) -> Result<()> {
+        self.unread.trim(read);
+        self.late.settle(view, &of.user_id, read, &mut self.unread)
     }
 
     /// Evaluates `rows` after those that follow them. They are read afresh, so their redactions show.
@@ -235,15 +247,15 @@ impl RoomProgress {
             (Evaluator::new(preferences, &earlier, view, &self.stay), Vec::new());
         timelines.visit(view, rows, mark, |event| {
             if event.parsed.sender == preferences.user_id && event.is_speech {
-                self.backlog.spoken.add_speech(&event.thread, event.log_index);
-            } else if let Some(highlights) = evaluator.counting(event)? {
-                found.push((event.thread.clone(), event.log_index, highlights));
+                self.backlog.spoken.add_speech(&event.thread, self.late.add_speech(view, event)?);
+            } else if let Some(counted) = evaluator.counting(event)? {
+                found.push((event.thread.clone(), counted));
             }
             Ok(())
         })?;
-        for (thread, row, highlights) in found {
-            if row >= self.backlog.spoken.in_thread(&thread) {
-                self.unread.add(&thread, row, highlights);
+        for (thread, counted) in found {
+            if counted.row >= self.backlog.spoken.in_thread(&thread) {
+                self.unread.add(&thread, counted);
             }
         }
         Ok(())
@@ -304,7 +316,7 @@ impl RoomProgress {
         let earlier = self.earlier(preferences, view, &rows, mark)?;
         let evaluator = Evaluator::new(preferences, &earlier, view, &self.stay);
         timelines.visit(view, rows, mark, |event| {
-            event.redacts.into_iter().for_each(|target| found.retain(|it| it.log_index != target));
+            event.redacts.iter().for_each(|&target| found.retain(|it| it.log_index != target));
             found.extend(evaluator.listing(event)?.map(|rule| Notification {
                 log_index: event.log_index,
                 time: event.time,
@@ -339,6 +351,7 @@ impl RoomProgress {
     pub(super) fn weight(&self) -> usize {
         2 * size_of::<Self>()
             + self.unread.weight()
+            + self.late.weight()
             + self.stay.weight()
             + self.backlog.spoken.weight()
     }
@@ -379,11 +392,12 @@ impl<'e> Evaluator<'e> {
         self.earlier.iter().find(|(rows, _)| rows.contains(&event.log_index)).map(|(_, it)| it)
     }
 
-    /// Whether the event highlights, if it counts at all. A new rule can silence it, but cannot make it notify.
-    fn counting(&self, event: &TimelineEvent) -> Result<Option<bool>> {
+    /// How the event counts, if it does. A new rule can silence it, but cannot make it notify.
+    fn counting(&self, event: &TimelineEvent) -> Result<Option<Counted>> {
         let Some(now) = self.notifying(event)? else { return Ok(None) };
         let then = self.at_arrival_of(event).map_or(Ok(Some(now)), |it| it.notifying(event))?;
-        Ok(then.map(|then| then.highlights && now.highlights))
+        let (row, is_late) = (event.log_index, event.is_late);
+        Ok(then.map(|then| Counted { row, highlights: then.highlights && now.highlights, is_late }))
     }
 
     /// The rule by which the event notified when it came.

@@ -12,12 +12,8 @@ use wade_store::{Store, StreamPosition, change_index::Kind};
 
 use crate::{
     evaluation::ParsedEvent,
-    notifications::{EarlierPreferences, Recipient},
+    notifications::{EarlierPreferences, MAX_PER_ROOM, Recipient},
 };
-
-/// After an outage or in a flood, a phone is told of this many of a room's newest notifications and
-/// this many of its newest highlights. More would only bury them.
-const MAX_PER_ROOM: usize = 20;
 
 pub(super) struct Push {
     pub room_id: OwnedRoomId,
@@ -158,9 +154,9 @@ impl Pending {
         };
         let mut due = recipient.unread(view, first, mark, MAX_PER_ROOM, &earlier, is_news)?;
         if let Some(at_since) = at_since {
-            due.extend(recipient.unread_by_size(view, at_since, mark, MAX_PER_ROOM)?);
-            due.sort_by_key(|it| it.log_index);
-            due.dedup_by_key(|it| it.log_index);
+            let mut older = recipient.unread_by_size(view, at_since, mark, MAX_PER_ROOM)?;
+            older.retain(|old| due.iter().all(|it| it.log_index != old.log_index));
+            due.splice(..0, older);
         }
         for notification in due {
             for entry in entry_in(notification.log_index)? {

@@ -58,6 +58,8 @@ pub(super) struct Worker {
     pushed: HashSet<OwnedEventId>,
     /// The last messages that it has taken and that [were withheld](Push::was_withheld).
     once_withheld: VecDeque<OwnedEventId>,
+    /// Whether it has taken any in this attempt. It is then no use to wait ever longer.
+    has_taken_one: bool,
     /// How many attempts in a row it has answered with an error.
     refusals: usize,
     /// See [`STRIKES`].
@@ -95,6 +97,7 @@ impl Worker {
             saved_badge: badge,
             pushed,
             once_withheld: VecDeque::new(),
+            has_taken_one: false,
             refusals: 0,
             strikes: HashMap::new(),
         }
@@ -107,10 +110,13 @@ impl Worker {
             match self.push_next().await {
                 Ok(Outcome::KeyRejected) => return,
                 Ok(Outcome::Done) => {
-                    backoff = BACKOFF.first;
+                    (backoff, self.has_taken_one) = (BACKOFF.first, false);
                     sleep(PAUSE).await;
                 }
                 Err(error) => {
+                    if std::mem::take(&mut self.has_taken_one) {
+                        backoff = BACKOFF.first;
+                    }
                     tracing::info!(user = %self.key.user_id, ?backoff, "cannot push: {error}");
                     sleep(backoff).await;
                     backoff = BACKOFF.after(backoff);
@@ -141,9 +147,11 @@ impl Worker {
         // Even a call that fails may have reached the phone.
         self.badge = self.badge.max(unread_rooms.len() as u64);
 
-        let mut due = Vec::from_iter(
-            pushes.iter().filter(|it| !self.pushed.contains(&it.event_id)).map(Some),
-        );
+        let due = Vec::from_iter(pushes.iter().filter(|it| !self.pushed.contains(&it.event_id)));
+        // A failure ends the attempt, and a busy room has as many again in the next. So the quiet ones go first.
+        let mut rooms = Vec::from_iter(due.chunk_by(|one, next| one.room_id == next.room_id));
+        rooms.sort_by_key(|room| room.len());
+        let mut due = Vec::from_iter(rooms.concat().into_iter().map(Some));
         due.sort_by_key(|&push| self.strikes_of(push));
         if due.is_empty() && (unread_rooms.len() as u64) < self.badge {
             due.push(None);
@@ -240,6 +248,7 @@ impl Worker {
         let outcome = self.gateway.notify(push, unread_rooms).await?;
         if let Outcome::Done = outcome {
             self.badge = unread_rooms as u64;
+            self.has_taken_one |= push.is_some();
             self.pushed.extend(push.map(|push| push.event_id.clone()));
         }
         Ok(outcome)

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use ruma::{OwnedEventId, UserId, api::Direction, events::StateEventType};
-use wade_graph::{Graph, Membership, Slot};
+use wade_graph::{Membership, Slot};
 use wade_store::{
     StreamPosition,
     rooms::{Display, HistoryIndex, LogIndex, LogRow},
@@ -62,10 +62,6 @@ pub struct GapReach {
     /// Whether pages may have them all.
     pub is_settled: bool,
 }
-
-/// How many rows of a timeline's stretch are searched for late messages, and how many of those are placed.
-const MOST_SEARCHED: usize = 20_000;
-const MOST_PLACED: usize = 64;
 
 impl View {
     /// Up to `limit` entries from one end of `range`. What has expired is left out.
@@ -330,42 +326,6 @@ impl View {
     fn places_after_gaps(&self, field: &str) -> Result<Vec<HistoryIndex>> {
         let rows = self.store().room_field::<AfterGaps>(self.number(), field)?.unwrap_or_default();
         rows.into_keys().map(|row| self.history_index(row, StreamPosition(u64::MAX))).collect()
-    }
-
-    /// The first row that follows all the messages in `rows` which no timeline has, in the order of
-    /// `/messages`. `None` if they all belong before `rows`.
-    pub fn last_late_place(&self, rows: Range<LogIndex>) -> Result<Option<LogIndex>> {
-        let (store, room, first) = (self.store(), self.number(), rows.start);
-        let shown = store.log(room, rows, Direction::Backward, Display::Quiet, MOST_SEARCHED)?;
-        let mut last = None;
-        for (nth, row) in shown.iter().filter(|row| row.display != Display::Live).enumerate() {
-            // Rows only ever move back.
-            if Some(row.log_index) < last {
-                break;
-            } else if nth == MOST_PLACED {
-                return Ok(Some(row.log_index.next()));
-            } else if self.event(row.event)?.state_key().is_none() {
-                let at = self.history_index(row.log_index, StreamPosition(u64::MAX))?;
-                last = last.max(Some(at.next().anchor).filter(|&place| place >= first));
-            }
-        }
-        Ok(last)
-    }
-
-    /// Late messages follow `row` in the log, though a client shows them before it. Whoever has read
-    /// `row` has then read them too, and may have no later event to send a receipt for.
-    pub fn last_row_read_with(&self, row: LogIndex) -> Result<LogIndex> {
-        let (store, room, now) = (self.store(), self.number(), StreamPosition(u64::MAX));
-        let (at, mut last) = (self.history_index(row, now)?, row);
-        let end = LogIndex(row.0 + MOST_SEARCHED as u64);
-        while let Some(next) =
-            store.log(room, last.next()..end, Direction::Forward, Display::Late, 1)?.pop()
-            && next.display == Display::Late
-            && self.history_index(next.log_index, now)? < at
-        {
-            last = next.log_index;
-        }
-        Ok(last)
     }
 
     /// Where `row` was as of a commit.

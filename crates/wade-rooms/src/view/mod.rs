@@ -14,6 +14,7 @@ mod latest_rows;
 mod lost_settings;
 mod made_up;
 mod our_join;
+mod places;
 mod policy;
 pub(crate) mod precheck;
 mod present;

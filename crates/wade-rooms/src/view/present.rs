@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, ServerName, api::Direction};
-use wade_graph::{Change, Entry, Event, EventIndex, Graph, Membership, Prefix, RoomState, State};
+use wade_graph::{Change, Entry, Event, Graph, Membership, Prefix, RoomState, State};
 use wade_store::rooms::{Display, EventMeta, LogIndex, LogRow};
 
 use crate::{Disclosed, LogEntry, ReportedRemoval, Result, View, room_fields::READINGS_FIELD};
@@ -156,20 +156,6 @@ impl View {
             }));
         }
         Ok(Some(removals))
-    }
-
-    /// The row up to which a receipt for `event` reads. A gap that was filled before an early message's verdict
-    /// is read with it, unless the timeline has shown later messages meanwhile.
-    pub fn row_for_a_receipt(&self, event: EventIndex) -> Result<Option<LogIndex>> {
-        let meta = self.meta(event)?;
-        if let Some((early, judged)) = meta.shown_early.zip(meta.log_index) {
-            let later =
-                self.log(early.next()..judged, Direction::Forward, Display::Live, SCREEN)?;
-            if later.iter().any(|it| it.event.state_key().is_none()) {
-                return Ok(Some(early));
-            }
-        }
-        Ok(meta.log_index.or(meta.shown_early))
     }
 
     /// The news in up to `limit` rows, for a reader that cannot take a gap after what follows it. A message

@@ -51,6 +51,11 @@ impl HistoryIndex {
         Self { rank: self.rank.saturating_sub(u64::from(row > self.row)), row, ..self }
     }
 
+    /// No row up to this one has a later place.
+    pub fn last_row_passed(self) -> LogIndex {
+        LogIndex(self.next().anchor.0.saturating_sub(1))
+    }
+
     pub fn next(self) -> Self {
         match self.rank {
             Self::UNMOVED => Self::before(self.anchor.next()),
@@ -88,6 +93,19 @@ impl Store {
         let mut moves = indexes(self.rows(sql, params![room, rows.start, rows.end, as_of])?);
         moves.dedup_by_key(|to| to.row);
         Ok(moves)
+    }
+
+    /// The rows before `end` that have been moved after `since`, in no order. One may be named twice.
+    pub fn moved_since(
+        &self,
+        room: RoomNumber,
+        end: LogIndex,
+        since: StreamPosition,
+    ) -> Result<Vec<LogIndex>> {
+        // The sum keeps the planner from going by the rows, of which all may have moved earlier.
+        let sql = "SELECT log_index FROM moved_rows
+                   WHERE room = ?1 AND position > ?2 AND log_index + 0 < ?3";
+        self.values(sql, params![room, since, end])
     }
 
     /// Those of `rows` that have been moved, in one round trip.

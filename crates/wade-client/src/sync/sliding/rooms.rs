@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
 };
 
@@ -50,8 +51,8 @@ const BUMPING_TYPES: [&str; 7] = [
     "m.poll.start",
     "m.beacon_info",
 ];
-/// How many rows of the log are searched for one.
-const MAX_BUMP_SEARCH: u64 = 10_000;
+/// How many pages of other events are passed in the search for one. Each has a thousand.
+const MAX_BUMP_PAGES: usize = 10;
 /// One that is dated before some of this many events that came earlier goes by their date.
 const DATES_COMPARED: usize = 20;
 
@@ -394,32 +395,48 @@ fn live_events(timeline: &TimelineSection, room: &UserRoom, context: &Context) -
 /// `None` if the room has not moved. One that is new to the client is no older than the user's join, or
 /// than the oldest event of a search that was cut short. A sender's clock can neither sink a room, nor put it above those that are still to come.
 fn bump_stamp(
-    JoinedUpdate { view, end, is_new, .. }: &JoinedUpdate,
+    JoinedUpdate { entry, view, end, is_new }: &JoinedUpdate,
     ask: &Ask,
     context: &Context,
 ) -> Result<Option<MilliSecondsSinceUnixEpoch>> {
     let shown = ask.position().filter(|_| !is_new).map(|since| view.mark(since)).transpose()?;
-    let oldest = LogIndex(end.log_end.0.saturating_sub(MAX_BUMP_SEARCH));
-    let range = shown.flatten().map_or(oldest, |mark| mark.log_end.max(oldest))..end.log_end;
+    let start = LogIndex::start_of(end.log_end.participation());
+    let range = shown.flatten().map_or(start, |mark| mark.log_end.max(start))..end.log_end;
     let viewer = Viewer::joined(view, ask.session.clone(), context.ignored.clone());
     let mut filter = RoomEventFilter::default();
     filter.types = Some(BUMPING_TYPES.map(String::from).into());
-    let (direction, display) = (Direction::Backward, Display::Live);
-    let (mut newest, mut rest) = (None, Some(range.clone()));
-    while let Some(rows) = rest.filter(|_| newest.is_none()) {
-        let mut page = viewer.page(rows, Scan { direction, display, filter: &filter, limit: 1 })?;
-        (newest, rest) = (page.entries.pop(), page.rest);
+    let direction = Direction::Backward;
+    let search = |mut rows: Range<LogIndex>, display| -> Result<_> {
+        for _ in 0..MAX_BUMP_PAGES {
+            let mut page =
+                viewer.page(rows, Scan { direction, display, filter: &filter, limit: 1 })?;
+            match page.rest.filter(|_| page.entries.is_empty()) {
+                Some(rest) => rows = rest,
+                None => return Ok(page.entries.pop()),
+            }
+        }
+        let oldest = view.log(rows.end..end.log_end, Direction::Forward, display, 1)?.pop();
+        Ok(oldest.filter(|_| *is_new))
+    };
+    let mut found = Vec::from_iter(search(range.clone(), Display::Live)?);
+    // The timeline begins after a late message. That may be the room's last, or be from long before that.
+    if entry.timeline.limited
+        && entry.timeline.rows.is_empty()
+        && let Some(late) = search(range.clone(), Display::Late)?
+    {
+        found.extend(search(start..end.log_end, Display::Live)?.into_iter().chain([late]));
     }
-    if newest.is_none() && *is_new {
-        newest = view.log(range, Direction::Forward, display, 1)?.pop();
+    if found.is_empty() && *is_new {
+        found.extend(view.log(range, Direction::Forward, Display::Live, 1)?);
     }
-    let Some(newest) = newest else { return Ok(None) };
+    let Some(newest) = found.first() else { return Ok(None) };
     let own = end.state.known().event(view, Slot::member(&ask.session.user_id))?;
     let join = view.first_join_of_stay(own.filter(|_| *is_new))?;
     let now = MilliSecondsSinceUnixEpoch::now();
-    let earlier = view.log(oldest..newest.log_index, direction, display, DATES_COMPARED)?;
+    let earlier = view.log(start..newest.log_index, direction, Display::Live, DATES_COMPARED)?;
     let dates = earlier.iter().map(|it| it.event.origin_server_ts()).filter(|&date| date <= now);
-    let own_dates = join.iter().chain([&newest.event]).map(|it| it.origin_server_ts().min(now));
+    let own_dates = join.iter().chain(found.iter().map(|it| &it.event));
+    let own_dates = own_dates.map(|it| it.origin_server_ts().min(now));
     Ok(dates.chain(own_dates).max())
 }
 

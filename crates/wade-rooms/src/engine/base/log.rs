@@ -156,6 +156,7 @@ impl Base {
         self.log.extent.mark(self.state(present))
     }
 
+    /// A row that is shown and is not live owes its [notice](super::agenda::gap_notices) here.
     pub(crate) fn append_row(
         &mut self,
         present: &Present,
@@ -165,6 +166,9 @@ impl Base {
         let log_index = self.log.end();
         self.log.extent.end = log_index.next();
         self.buffer.add_row(LogRow { log_index, event, display, state: self.state(present) });
+        if matches!(display, Display::Quiet | Display::Late) {
+            self.agenda.gap_notices.owe_for_new(log_index);
+        }
         log_index
     }
 

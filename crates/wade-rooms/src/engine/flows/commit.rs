@@ -95,6 +95,7 @@ impl Engine {
         self.judge().note_redacted_state()?;
         self.judge().prune_restrictions()?;
         self.outbox().review_holds()?;
+        self.judge().note_closures()?;
         self.save_parts();
         let mark = self.base.mark(&self.present);
         let is_news = mark != self.base.log.marked().1;

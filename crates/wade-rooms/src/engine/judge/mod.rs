@@ -30,6 +30,7 @@ pub use self::{auth_substitutes::Credence, forgery::Authenticity, gather::Member
 use self::{
     auth_substitutes::{Keyless, Substitutes},
     stripped_state::StrippedState,
+    withheld::Closures,
 };
 pub(super) use self::{
     authorize::Parents,
@@ -58,6 +59,7 @@ pub(crate) struct JudgeState {
     pub(super) last_late_auth: Saved<u32>,
     pub(super) stripped: StrippedState,
     pub(super) claimed_levels: Saved<ClaimedLevels>,
+    closures: Closures,
 }
 
 impl JudgeState {
@@ -68,11 +70,12 @@ impl JudgeState {
             last_late_auth: Saved::load(cache, "last late auth event")?,
             stripped: StrippedState::load(cache)?,
             claimed_levels: Saved::load(cache, "claimed levels")?,
+            closures: Closures::load(cache)?,
         })
     }
 }
 
 impl_part!(JudgeState {
-    parts: [substitutes, last_late_auth, stripped, claimed_levels],
+    parts: [substitutes, last_late_auth, stripped, claimed_levels, closures],
     rest: [keyless],
 });

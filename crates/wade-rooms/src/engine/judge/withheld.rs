@@ -6,11 +6,13 @@
 use ruma::events::StateEventType;
 use serde::Serialize;
 use wade_graph::{Event, EventIndex, Graph, HistoryVisibility, Membership, RoomState, State};
-use wade_store::rooms::{Display, EventMeta, Grounds};
+use wade_store::rooms::{Display, EventMeta, Grounds, LogIndex, LogRow};
 
 use super::{Judge, is_removal};
 use crate::{
     Result,
+    cache::ReadCache,
+    engine::base::{Saved, impl_part},
     room_fields::{was_withheld, withheld_field},
     who_reads::may_predate,
 };
@@ -20,7 +22,51 @@ enum Withheld {
     V1,
 }
 
+/// Where the log stood when syncs last stopped passing over rows without a state, or `MAX` while they do.
+/// A sync decides that when it runs, which may be at any time between a row and its verdict.
+pub(crate) struct Closures {
+    /// A removal of one of our users had no final verdict.
+    restricted_until: Saved<LogIndex>,
+    /// The room was not open. That keeps nobody from a message that lacks no ancestor.
+    closed_until: Saved<LogIndex>,
+}
+
+impl Closures {
+    pub(super) fn load(cache: &ReadCache) -> Result<Self> {
+        Ok(Self {
+            restricted_until: Saved::load(cache, "restricted until")?,
+            closed_until: Saved::load(cache, "closed until")?,
+        })
+    }
+}
+
+impl_part!(Closures { parts: [restricted_until, closed_until] });
+
 impl Judge<'_> {
+    /// Only for a commit.
+    pub(crate) fn note_closures(&mut self) -> Result<()> {
+        let lists = self.base.evidence.restrictions.held().unsettled();
+        let may_be_out =
+            lists.iter().any(|it| it.has_a_removal_on(&self.base.identity.server_name));
+        let lasting = [may_be_out, self.is_closed_without_state()?];
+        let Closures { restricted_until, closed_until } = &mut self.own.closures;
+        for (until, lasts) in [restricted_until, closed_until].into_iter().zip(lasting) {
+            if lasts != (**until == LogIndex::MAX) {
+                **until = if lasts { LogIndex::MAX } else { self.base.log.end() };
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a sync may have passed over `row` at some time, for lack of its state.
+    fn has_seen_a_closure(&mut self, row: LogRow) -> Result<bool> {
+        let Closures { restricted_until, closed_until } = &self.own.closures;
+        Ok(row.display >= Display::Late
+            && (row.log_index < **restricted_until
+                || row.log_index < **closed_until
+                    && !self.base.buffer.meta(row.event)?.grounds.lacks_no_ancestor))
+    }
+
     /// `message` has just been given a row in the timeline.
     pub(crate) fn mark_if_withheld(&mut self, message: &Event) -> Result<()> {
         let is_withheld = match self.base.buffer.meta(message.index)?.state_for_reading().known() {
@@ -86,7 +132,11 @@ impl Judge<'_> {
     pub(crate) fn withholds_without_state(&mut self, message: &Event) -> Result<bool> {
         Ok(self.holds_a_restriction_on_us()
             || !self.base.buffer.meta(message.index)?.grounds.lacks_no_ancestor
-                && (!self.is_open()? || self.may_predate_the_setting()?))
+                && self.is_closed_without_state()?)
+    }
+
+    fn is_closed_without_state(&mut self) -> Result<bool> {
+        Ok(!self.is_open()? || self.may_predate_the_setting()?)
     }
 
     /// Whether an event that has no final verdict may put one of our users out, or undo their join.
@@ -150,6 +200,7 @@ impl Judge<'_> {
         };
         if earlier.is_none()
             && !self.withholds_without_state(message)?
+            && !self.has_seen_a_closure(row)?
             && !was_withheld(self.base.cache(), message.index)?
         {
             return Ok(());

@@ -127,9 +127,8 @@ impl Timeline<'_> {
         self.base.append_row(self.present, message.index, display);
         self.order_new_row(message, None)?;
         self.await_skipped_parents(message, log_index)?;
-        match display {
-            Display::Live => self.record_shown(message, log_index)?,
-            _ => self.base.agenda.gap_notices.owe_for_new(log_index),
+        if display == Display::Live {
+            self.record_shown(message, log_index)?;
         }
         // Even if it was fetched, a restart must not forget to authorize it.
         self.base.pending.keep_on_disk(message.id());

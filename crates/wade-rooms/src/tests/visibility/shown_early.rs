@@ -165,6 +165,34 @@ fn outside_an_open_room_a_message_waits_for_its_state_even_if_we_have_one_user()
     }
 }
 
+#[test]
+fn an_early_message_owes_a_notice_only_if_the_room_was_closed_before_its_verdict() {
+    for rules in [["invite", "public"], ["public", "public"]] {
+        let (mut server, mut model, _) = under_full_state();
+        let mut last = model.add(message(FOUNDER, "Hello"));
+        server.push(&model, &last);
+        let [slow, early] = ["Slow", "Early"].map(|it| model.add(message(MALLORY, it)));
+        server.push(&model, &early);
+        show_early(&mut server, &early, &early);
+        for rule in rules {
+            let change = draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": rule}));
+            last = model.add_after(change, &[last], &[]);
+            server.push(&model, &last);
+            assert_eq!(may_read(&server, ADA, &early), rule == "public");
+        }
+        server.restart();
+        let since = server.engine.status().position;
+
+        server.push(&model, &slow);
+        server.wait_for(Duration::from_secs(10));
+
+        let view = server.view();
+        let early = view.find(&early).unwrap().unwrap().index;
+        let is_noticed = view.noticed_from(since).unwrap() == view.meta(early).unwrap().shown_early;
+        assert_eq!([is_noticed, view.was_withheld(early).unwrap()], [rules[0] == "invite"; 2]);
+    }
+}
+
 /// Nobody tells a server that is out the state there, so the message may never get a verdict.
 #[test]
 fn a_message_that_was_shown_early_is_not_read_by_a_user_who_has_left_until_it_has_a_verdict() {

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use wade_store::{Database, Sqlite};
 
 use super::{Scene, ephemeral, offer_edu, send_edu};
-use crate::harness::{Gate, Puppet, Server, User, World, content, eventually};
+use crate::harness::{Gate, Puppet, Server, User, World, content, eventually, in_time};
 
 const PER_SYNC: usize = wade_limits::reading::RECEIPTS_PER_ROOM as usize;
 
@@ -312,6 +312,38 @@ async fn an_omitted_users_receipt_comes_with_the_full_state_and_an_invented_user
         })
         .await;
     }
+}
+
+#[tokio::test]
+async fn a_receipt_from_an_earlier_stay_reaches_a_running_client_after_a_rejoin() {
+    let scene = Partial::long_after_the_peers_join().await;
+    send_edu(&scene.peer, &scene.home, "m.receipt", scene.read_by(["puppet".to_owned()])).await;
+    let Partial { ada, hub, room, gate, .. } = &scene;
+    let follows_until_it_has_it = async |mut sync: Value| {
+        let following = async {
+            while !ephemeral(&sync, room, "m.receipt").to_string().contains("@puppet:") {
+                sync = ada.sync(sync["next_batch"].as_str()).await;
+            }
+        };
+        in_time("the running client has the receipt", following).await;
+    };
+    let first = ada.sync(None).await;
+    gate.release();
+    follows_until_it_has_it(first).await;
+    ada.leave(room).await;
+    let cy = hub.user("cy").await;
+    cy.join(room, hub.name()).await;
+    for _ in 0..60 {
+        cy.say(room, "Meanwhile").await;
+    }
+
+    gate.hold("/state");
+    ada.join(room, hub.name()).await;
+    let first = ada.sync(None).await;
+    assert_eq!(first["rooms"]["join"][room]["org.riverbendcommons.partial_state"], true);
+    gate.release();
+
+    follows_until_it_has_it(first).await;
 }
 
 /// A trigger refuses the commit that removes the receipt, so that the moment before it lasts.

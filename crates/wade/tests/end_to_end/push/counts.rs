@@ -177,6 +177,22 @@ async fn mentions_outlast_ten_thousand_later_messages_and_a_restart() {
     assert_eq!(texts(&listed["notifications"], "/event/event_id"), mentions);
 }
 
+#[tokio::test]
+async fn a_counted_mention_that_is_redacted_or_answered_is_gone_after_ten_thousand_events() {
+    let scene @ Scene { server, room, ada, bob } = &Scene::new().await;
+    let dan = server.user("dan").await;
+    dan.join(room, server.name()).await;
+    let regretted = scene.mention().await;
+    scene.send(json!({ "body": "Dan?", "m.mentions": { "user_ids": [dan.id] } })).await;
+    assert_eq!([unread(bob, room).await, unread(&dan, room).await], [[2, 1]; 2]);
+
+    ada.put(&format!("/rooms/{room}/redact/{regretted}/1"), json!({})).await.ok();
+    dan.send(room, "m.room.message", json!({ "msgtype": "m.notice", "body": "Here" })).await;
+    ten_thousand_notices(scene).await;
+
+    assert_eq!([unread(bob, room).await, unread(&dan, room).await], [[1, 0], [0, 0]]);
+}
+
 async fn ten_thousand_notices(scene: &Scene) {
     let chatter = json!({ "msgtype": "m.notice", "body": "Beep" });
     stream::iter(0..10_100).map(|_| scene.send(chatter.clone())).buffer_unordered(16).count().await;

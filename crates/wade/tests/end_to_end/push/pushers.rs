@@ -24,7 +24,7 @@ const UNLUCKY: &str = "Unlucky";
 /// A push gateway that rejects the pushkey `stale`, and fails on a message whose body is no string.
 pub(crate) struct Gateway {
     pub(crate) url: String,
-    is_down: Arc<AtomicBool>,
+    pub(crate) is_down: Arc<AtomicBool>,
     /// It fails on [`UNLUCKY`], as if that had gone to the dead one of two machines.
     is_unsteady: Arc<AtomicBool>,
     /// Each notification, and whether it was taken.
@@ -194,6 +194,28 @@ async fn what_was_muted_or_ignored_during_an_outage_is_not_pushed_after_it() {
     assert!(taken == json!([first, second]) || taken == json!([second, first]), "{taken}");
     let last = scene.mention().await;
     assert_eq!(gateway.taken().await["event_id"], last);
+}
+
+/// A failure ends an attempt, so a gateway that fails now and then might never get past the busy room.
+#[tokio::test]
+async fn a_quiet_rooms_message_is_pushed_before_a_busy_rooms_many() {
+    let (mut scene, mut gateway) = (Scene::new().await, Gateway::start().await);
+    let Scene { server, room, ada, bob } = &scene;
+    let mut rooms = [room.clone(), ada.create_public_room().await];
+    bob.join(&rooms[1], server.name()).await;
+    rooms.sort();
+    gateway.is_down.store(true, Ordering::SeqCst);
+    set_pusher(bob, "key", json!({ "url": gateway.url })).await.ok();
+    for text in ["One", "Two", "Three"] {
+        ada.say(&rooms[0], text).await;
+    }
+    let alone = ada.say(&rooms[1], "The building is on fire").await;
+
+    scene.server.stop().await;
+    gateway.is_down.store(false, Ordering::SeqCst);
+    scene.server.start().await;
+
+    assert_eq!(gateway.taken().await["event_id"], alone);
 }
 
 #[tokio::test]

@@ -2,6 +2,8 @@
 //!
 //! In each story a server comes back, and its peers' gates keep it from filling the gap until the story lets it.
 
+mod places;
+
 use std::time::Duration;
 
 use serde_json::{Value, json};
@@ -38,7 +40,7 @@ impl Scene {
         let all_rooms = "namespaces: { rooms: [{ regex: '!.*', exclusive: false }] }";
         server.set("appservices.registrations", [bridge.register(&world, all_rooms)]);
         server.set("federation.long_gap", LONG_GAP).set("metrics.listen", metrics.address());
-        server.start().await;
+        server.set("push.allow_ips", ["127.0.0.1"]).start().await;
         let (hub, deputy, home) = tokio::join!(
             Member::new(&world, Speaks::Wade),
             Member::new(&world, Speaks::Wade),

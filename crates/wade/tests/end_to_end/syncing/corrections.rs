@@ -100,6 +100,54 @@ async fn a_state_event_that_loses_in_resolution_misleads_no_client() {
 }
 
 #[tokio::test]
+async fn a_state_event_that_loses_comes_before_its_winner_if_one_timeline_has_both() {
+    let world = World::new();
+    let hub = world.wade().await;
+    let ada = hub.user("ada").await;
+    let room = ada.create_public_room().await;
+    let rival = Moderator::appoint(&world, &hub, &ada, &room).await;
+    let mut follower = Follower::lazy(&ada, &room);
+    follower.sync().await;
+
+    let first = ada.say(&room, "Before").await;
+    let winner = ada.set_topic(&room, "Newer").await;
+    let loser = rival.set(&hub, "m.room.topic", json!({ "topic": "Older" }), &rival.levels).await;
+    until_held(&ada, &room, &loser).await;
+    let last = ada.say(&room, "After").await;
+
+    let timeline = follower.sync().await["timeline"].take();
+    assert_eq!(
+        crate::harness::texts(&timeline["events"], "/event_id"),
+        [first, loser, winner, last]
+    );
+    assert_eq!(timeline["limited"], false);
+    follower.assert_agrees_with_server().await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the loser is in neither")]
+async fn a_loser_in_the_middle_of_a_timeline_is_in_that_or_in_its_gap() {
+    let world = World::new();
+    let hub = world.wade().await;
+    let ada = hub.user("ada").await;
+    let room = ada.create_public_room().await;
+    let rival = Moderator::appoint(&world, &hub, &ada, &room).await;
+    ada.set_topic(&room, "Newer").await;
+    let mut follower = Follower::lazy(&ada, &room);
+    follower.sync().await;
+
+    ada.say(&room, "Before").await;
+    let loser = rival.set(&hub, "m.room.topic", json!({ "topic": "Older" }), &rival.levels).await;
+    until_held(&ada, &room, &loser).await;
+
+    let timeline = follower.sync().await["timeline"].take();
+    let from = timeline["prev_batch"].as_str().unwrap();
+    let gap = ada.get(&format!("/rooms/{room}/messages?dir=b&from={from}")).await.ok();
+    let has_it = follower.shown.contains(&loser) || gap["chunk"].to_string().contains(&loser);
+    assert!(has_it, "known issue: the loser is in neither");
+}
+
+#[tokio::test]
 async fn state_events_that_lose_keep_nothing_else_from_a_client() {
     let world = World::new();
     let hub = world.wade().await;
@@ -107,9 +155,10 @@ async fn state_events_that_lose_keep_nothing_else_from_a_client() {
     let room = ada.create_public_room().await;
     let rival = Moderator::appoint(&world, &hub, &ada, &room).await;
     let mut followers = Follower::of_every_kind(&ada, &room).await;
+    // A timeline that had the winner too would put the losers before it.
+    let winner = ada.set_topic(&room, "Newer").await;
     sync_all(&mut followers).await;
 
-    let winner = ada.set_topic(&room, "Newer").await;
     let echo = ada.say(&room, "Can anyone hear me?").await;
     let first = rival.set(&hub, "m.room.topic", json!({ "topic": "Old" }), &rival.levels).await;
     let second = rival.set(&hub, "m.room.topic", json!({ "topic": "Older" }), &first).await;
@@ -128,8 +177,8 @@ async fn state_events_that_lose_keep_nothing_else_from_a_client() {
             crate::harness::texts(&page.ok()["chunk"], "/event_id")
         };
         let earlier = page("b").await;
-        assert!(!earlier.is_empty() && !earlier.contains(&winner) && !earlier.contains(&echo));
-        assert_eq!(page("f").await, [&*winner, &*echo, &*first, &*second]);
+        assert!(earlier[0] == winner && !earlier.contains(&echo));
+        assert_eq!(page("f").await, [&*echo, &*first, &*second]);
     }
 }
 

@@ -26,6 +26,8 @@ struct Scene {
     ada: User,
     late: [Verified; 2],
     aside: Verified,
+    /// Sam's new name, which is as old as that.
+    renamed: Verified,
     /// A token from just before Ada's "Go".
     before: String,
 }
@@ -47,6 +49,8 @@ impl Scene {
         let [one, two] = ["One", "Two"].map(|text| sam.message(text, &start));
         let sam = sam.dated(MilliSecondsSinceUnixEpoch::now());
         let aside = sam.message("Aside", &start);
+        let name = json!({ "membership": "join", "displayname": "Samuel" });
+        let renamed = sam.event("m.room.member", Some(sams_server.user().as_str()), name, &start);
         let parents = [one.id().as_str(), two.id().as_str()];
         let three =
             sam.at_depth(1001).merge("m.room.message", None, json!({ "body": "Three" }), &parents);
@@ -64,6 +68,7 @@ impl Scene {
             ada,
             late: [one, two],
             aside,
+            renamed,
             before,
         }
     }
@@ -82,6 +87,23 @@ impl Scene {
             from = page["end"].as_str().map(str::to_owned);
         }
         bodies
+    }
+}
+
+/// Follows the room as far as the present, and adds what timelines and gaps give to the event IDs that are `had`.
+async fn fill(follower: &mut Follower, user: &User, room: &str, had: &mut Vec<String>) {
+    let since = follower.since.clone().unwrap();
+    let entry = follower.sync().await;
+    if entry.is_null() {
+        return;
+    }
+    had.extend(texts(&entry["timeline"]["events"], "/event_id"));
+    let mut from = entry["timeline"]["prev_batch"].clone();
+    while let Some(token) = from.as_str().filter(|_| is_limited(&entry)) {
+        let query = format!("dir=b&from={}&to={}", escape(token), escape(&since));
+        let mut page = user.get(&format!("/rooms/{room}/messages?{query}")).await.ok();
+        had.extend(texts(&page["chunk"], "/event_id"));
+        from = page["end"].take();
     }
 }
 
@@ -107,6 +129,22 @@ async fn a_late_message_makes_each_kind_of_sync_limited_notifies_and_reaches_a_b
     assert_eq!(slider.now().await["rooms"][room]["limited"], true);
     assert!(follower.sync().await.is_null());
     bridge.receives_event(late[0].id().as_str()).await;
+}
+
+#[tokio::test]
+async fn a_late_change_of_state_comes_in_a_gap() {
+    let Scene { hub, sams_server, room, ada, renamed, .. } = &Scene::new().await;
+    let (mut follower, mut had) = (Follower::lazy(ada, room), Vec::new());
+    follower.sync().await;
+    let before = ada.say(room, "Five").await;
+
+    push(sams_server, hub, &[pdu(renamed)]).await.ok();
+
+    let after = ada.say(room, "Six").await;
+    fill(&mut follower, ada, room, &mut had).await;
+    let mut expected = [before, renamed.id().to_string(), after];
+    [&mut had[..], &mut expected].into_iter().for_each(|it| it.sort());
+    assert_eq!(had, expected);
 }
 
 #[tokio::test]
@@ -192,6 +230,20 @@ async fn a_timeline_begins_after_a_late_message_that_has_no_descendant_to_be_put
     assert_eq!(texts(&entry["timeline"]["events"], "/event_id"), [""; 0]);
     let prev_batch = entry["timeline"]["prev_batch"].as_str().unwrap();
     assert_eq!(scene.between("b", prev_batch, &since).await, ["Aside", "Five"]);
+}
+
+#[tokio::test]
+async fn a_late_message_that_is_the_last_in_history_moves_the_room_up() {
+    let scene = Scene::new().await;
+    let Scene { hub, sams_server, room, ada, aside, .. } = &scene;
+    let mut slider = Slider::new(ada, 1);
+    let before = slider.now().await["rooms"][room]["bump_stamp"].as_u64();
+
+    push(sams_server, hub, &[pdu(aside)]).await.ok();
+
+    let entry = slider.until(room, |entry| entry["limited"] == true).await;
+    let date = u64::from(aside.origin_server_ts().get());
+    assert!(entry["bump_stamp"].as_u64() >= before.max(Some(date)), "{entry}");
 }
 
 #[tokio::test]

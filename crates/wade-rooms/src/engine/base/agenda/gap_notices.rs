@@ -51,6 +51,11 @@ impl GapNotices {
         }
     }
 
+    /// No client has had a timeline of ours before an import.
+    pub(crate) fn skip_import(&mut self) {
+        self.untold_from.take();
+    }
+
     pub(crate) fn untold_from(&self) -> Option<LogIndex> {
         *self.untold_from
     }

@@ -290,6 +290,7 @@ impl Copier {
     pub(crate) fn commit(&mut self) -> Result<()> {
         self.engine.timeline().flush_sender_order_if_due();
         self.engine.base.agenda.history_order.skip_import();
+        self.engine.base.agenda.gap_notices.skip_import();
         self.engine.base.buffer.commit().map(drop)
     }
 
@@ -304,6 +305,7 @@ impl Copier {
         engine.base.log.end_import();
         engine.older.import_holes.skip_scan();
         engine.base.agenda.history_order.skip_import();
+        engine.base.agenda.gap_notices.skip_import();
         engine.base.agenda.reauth.cancel();
         let floor = engine.base.log.floor();
         engine.judge().checkpoint_if_due(floor, None);

@@ -111,6 +111,7 @@ impl Loader {
     pub(crate) fn commit(&mut self) -> Result<()> {
         self.engine.timeline().flush_sender_order_if_due();
         self.engine.base.agenda.history_order.skip_import();
+        self.engine.base.agenda.gap_notices.skip_import();
         self.engine.base.buffer.commit().map(drop)
     }
 
@@ -122,6 +123,7 @@ impl Loader {
         engine.present.current.set(state);
         engine.base.log.end_import();
         engine.base.agenda.history_order.skip_import();
+        engine.base.agenda.gap_notices.skip_import();
         engine.base.agenda.reauth.cancel();
         let floor = engine.base.log.floor();
         engine.judge().checkpoint_if_due(floor, None);

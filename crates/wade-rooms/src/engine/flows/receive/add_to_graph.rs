@@ -94,12 +94,8 @@ impl Engine {
             self.timeline().record_shown(event, log_index)?;
             self.timeline().record_progress(event);
             self.judge().mark_if_withheld(event)?;
-        } else if display != Display::Hidden && event.state_key().is_none() {
-            // A change of state reaches clients without a timeline.
-            match event.is_redaction() {
-                true => self.base.agenda.gap_notices.owe(log_index),
-                false => self.base.agenda.gap_notices.owe_for_new(log_index),
-            }
+        } else if display != Display::Hidden && event.is_redaction() {
+            self.base.agenda.gap_notices.owe(log_index);
         }
         self.timeline().order_across_missing(event, log_index)?;
         if below_join && display == Display::Quiet {
