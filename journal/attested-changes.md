@@ -127,7 +127,7 @@ Schedule 6 of seed 8 leaks on both builds, by the same route. At `3146b44b`:
 Only the states that are told under partial state await the witnesses. A later one is used on the first answer and checked afterwards, and meanwhile it decides who reads.
 The teller need not be the liar: at `d8dbd7d2` it was another server that had joined through the liar.
 
-The cure seems to be that a message goes to no removed server while its state rests on an unchecked word. But each event would have to say whose word it rests on, and a large room checks most such states only when they are used. It is not built.
+The cure seems to be that a message goes to no removed server while its state rests on an unchecked word. But each event would have to say whose word it rests on, and a large room checks most such states only when they are used. So [a coarser rule](bugs/a-told-state-gave-a-banned-server-a-message.md) was built.
 
 ## The price
 

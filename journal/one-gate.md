@@ -36,6 +36,8 @@ The older tests of a single message without a state still count every such ban. 
 
 - **The departure.** Once the key came the ban counted, and the user's departure was recorded at the present state, with every later topic in it. A held user who left got the same. Both now keep the state of the hold.
 - **The end of a hold in a quiet room.** The list of rejected restrictions was pruned before the commit that ended the wait for witnesses, so the hold lasted until the next event.
+- **Depth.** A kick or a leave first counted if it was deeper than the stay's beginning. A user's own leave, pending for good on a lost branch, then kept their server from the state after they had joined again.
+  So did a ban that had lost. Now a removal must cite the stay, and only a pending ban goes by depth too.
 - **Far ahead.** A test's pending ban of another server's user had no effect. Its depth had put it in the spool, where the gate does not look.
 
 ## The price

@@ -77,6 +77,8 @@ pub(crate) struct Remover {
     pub(crate) sender: OwnedUserId,
     pub(crate) depth: u64,
     pub(crate) is_ban: bool,
+    /// Its auth events.
+    pub(crate) cited: Arc<[EventHash]>,
 }
 
 impl Restriction {
@@ -135,6 +137,7 @@ impl Unsettled {
                 sender: event.sender().to_owned(),
                 depth: event.depth(),
                 is_ban: event.membership() == Some(Membership::Ban),
+                cited: event.auth_events().iter().filter_map(|id| EventHash::of(id)).collect(),
             }),
             Target::Newcomers | Target::Servers => Kept::Setting(Arc::new(event.clone())),
         };

@@ -131,17 +131,31 @@ impl Viewer {
 
     /// The participation before which an [`Absence`] keeps `entry` from the user, if any does.
     pub(crate) fn absence_over(&self, entry: &LogEntry) -> Result<Option<u32>> {
+        let (row, event) = (entry.log_index, &entry.event);
+        // An excerpt has the lowest place of the participation in which it was fetched, however long we have held it.
+        let is_excerpt = row == LogIndex::floor_of(row.participation());
+        if row.participation() >= self.view.status().log_end.participation() && !is_excerpt {
+            return Ok(None);
+        }
+        self.absence_that(event, |it| {
+            it.withheld.contains(&row) || is_excerpt && it.withholds_unplaced(event.index)
+        })
+    }
+
+    fn absence_that(
+        &self,
+        event: &Event,
+        withholds: impl Fn(&Absence) -> bool,
+    ) -> Result<Option<u32>> {
         let (view, user) = (&self.view, &*self.session.user_id);
-        if entry.log_index.participation() >= view.status().log_end.participation()
-            || entry.event.target() == Some(user)
-        {
+        if view.status().log_end.participation() == 1 || event.target() == Some(user) {
             return Ok(None);
         }
         let absences = match self.absences.get() {
             Some(known) => known,
             None => view.absences_for(user).map(|read| self.absences.get_or_init(|| read))?,
         };
-        for absence in absences.iter().filter(|it| it.withheld.contains(&entry.log_index)) {
+        for absence in absences.iter().filter(|it| withholds(it)) {
             // A scroll keeps its viewer while it fetches.
             if view.is_absence_awaited(absence.participation, user)? {
                 return Ok(Some(absence.participation));
@@ -201,7 +215,7 @@ impl Viewer {
             let membership = self.membership_after(&event, &mut last_lookup)?;
             let mut presented = ClientEvent::with_replaced(&self.view, event, context)?;
             presented.shown = self.screen(presented.shown)?;
-            presented.replaced = presented.replaced.map(|it| self.unless_erased(it)).transpose()?;
+            presented.replaced = presented.replaced.map(|it| self.as_replaced(it)).transpose()?;
             presented.membership = membership;
             presented.transaction_id =
                 made.filter(|it| it.device == self.session.device_id).map(|it| it.id.clone());
@@ -221,6 +235,14 @@ impl Viewer {
             *redaction = self.view.without_content(redaction);
         }
         Ok(shown)
+    }
+
+    /// What `prev_content` may tell of `event`.
+    fn as_replaced(&self, event: Arc<Event>) -> Result<Arc<Event>> {
+        match self.absence_that(&event, |it| it.withholds_unplaced(event.index))? {
+            Some(_) => Ok(self.view.without_content(&event)),
+            None => self.unless_erased(event),
+        }
     }
 
     pub(super) fn unless_erased(&self, event: Arc<Event>) -> Result<Arc<Event>> {

@@ -15,7 +15,8 @@ use std::sync::Arc;
 use ruma::{ServerName, UserId, events::StateEventType};
 use serde::Deserialize;
 use wade_graph::{
-    AuthEvents, Entry, Event, Graph, Membership, Pdu, Prefix, RoomVersion, ServerAcl, Slot, State,
+    AuthEvents, Entry, Event, EventHash, Graph, Membership, Pdu, Prefix, RoomVersion, ServerAcl,
+    Slot, State,
 };
 
 pub(crate) use self::holds::Holds;
@@ -46,7 +47,7 @@ pub(crate) fn may_restrict(restrictions: &Restrictions, attested: &Attested) -> 
     attested.closes_anything() || restrictions.undecided().iter().any(|it| !it.is_empty())
 }
 
-impl<G: Graph> Gate<'_, G> {
+impl<'a, G: Graph> Gate<'a, G> {
     /// Whether the state has the user in `slot` joined or invited, and they may be out all the same.
     pub(crate) fn restricts(&self, slot: Slot) -> Result<bool, G::Error> {
         if !may_restrict(self.restrictions, self.attested) {
@@ -94,7 +95,7 @@ impl<G: Graph> Gate<'_, G> {
         let line = self.line_of(member)?;
         let bans = self.attested.removals_after(slot, &line);
         Ok(bans.iter().any(|it| it.event.membership() == Some(Membership::Ban))
-            || self.has_undecided_removal(user, &line, u64::MAX)?
+            || self.has_undecided_removal(user, &line, &[])?
             || !self.settings(StateEventType::RoomJoinRules)?.is_empty())
     }
 
@@ -123,38 +124,39 @@ impl<G: Graph> Gate<'_, G> {
         let Some(user) = line[0].target() else { return Ok(false) };
         let joins = line.iter().take_while(|it| it.membership() == Some(Membership::Join)).count();
         let invite = line.get(joins).filter(|it| it.membership() == Some(Membership::Invite));
-        let began = invite.unwrap_or(&line[joins.saturating_sub(1)]);
+        let stay = &line[..joins + usize::from(invite.is_some())];
         Ok(!self.attested.removals_after(member.slot, &line).is_empty()
-            || self.has_undecided_removal(user, &line, began.depth())?
+            || self.has_undecided_removal(user, &line, stay)?
             || match invite {
                 Some(invite) => self.may_follow_its_senders_removal(invite)?,
-                None => self.may_follow_a_closing(began)?,
+                None => self.may_follow_a_closing(&line[joins.saturating_sub(1)])?,
             })
     }
 
-    /// Whether a removal without a final verdict may follow `user`'s `line` of member events. A kick ends only
-    /// the stay that it has seen, which `began` at that depth.
+    /// Whether a removal without a final verdict may follow `user`'s `line` of member events, the first of which
+    /// are their present `stay`.
     fn has_undecided_removal(
         &self,
         user: &UserId,
         line: &[Arc<Event>],
-        began: u64,
+        stay: &[Arc<Event>],
     ) -> Result<bool, G::Error> {
-        let (slot, unbanned) = (Slot::member(user), last_moderated(line).unwrap_or(0));
-        for (removal, remover) in
-            self.restrictions.undecided().iter().flat_map(|it| it.removers_in(slot))
-        {
-            let counts = match remover {
-                _ if line.iter().any(|it| it.hash() == removal) => false,
-                // A witness has reported it, and does not say what kind it is.
-                None => began < u64::MAX,
-                Some(it) => {
-                    let may_follow = it.depth > began
-                        || it.is_ban && it.depth >= unbanned.max(self.join_boundary.depth);
-                    may_follow && self.has_the_power(it, user)?
-                }
-            };
-            if counts {
+        let (slot, lists) = (Slot::member(user), self.restrictions);
+        let is_new = |(removal, _): &(EventHash, _)| line.iter().all(|it| it.hash() != *removal);
+        if !stay.is_empty() && lists.awaited.removers_in(slot).any(|it| is_new(&it)) {
+            return Ok(true);
+        }
+        let removers =
+            |list: &'a Unsettled| list.removers_in(slot).filter(is_new).filter_map(|it| it.1);
+        let ends_the_stay =
+            |it: &&Remover| stay.iter().any(|member| it.cited.contains(&member.hash()));
+        let rejected = removers(&lists.rejected).filter(ends_the_stay);
+        // A ban also ends a stay that it has crossed.
+        let unbanned = last_moderated(line).unwrap_or(0).max(self.join_boundary.depth);
+        let waiting = removers(&lists.waiting)
+            .filter(|it| ends_the_stay(it) || it.is_ban && it.depth >= unbanned);
+        for remover in rejected.chain(waiting) {
+            if self.has_the_power(remover, user)? {
                 return Ok(true);
             }
         }

@@ -8,7 +8,7 @@ use super::{ada_says, is_sent, joined_partially};
 use crate::{
     Error,
     tests::{
-        latecomers::{ADA, MALLORY, ada_joins, room},
+        latecomers::{ADA, MALLORY, ada_joins, chatter, room},
         model::{FOUNDER, draft, member, message},
         returns::under_full_state,
         server::Server,
@@ -78,4 +78,23 @@ fn only_witnesses_are_sent_a_message_while_a_second_list_is_awaited() {
     server.engine.outbox().set_awaits_second_list(false);
 
     assert!(is_sent(&server, "far", &said)[0]);
+}
+
+#[test]
+fn a_state_that_one_peer_tells_after_our_join_gives_a_banned_server_nothing() {
+    let mut model = room();
+    let stale = model.current();
+    let ban = [model.add(member(FOUNDER, MALLORY, "ban"))];
+    let unseen = [model.add_after(message(FOUNDER, "Aside"), &ban, &[])];
+    let secret = model.add_after(message(FOUNDER, "A secret"), &unseen, &[]);
+    let branch = model.order.split_off(model.order.len() - 2);
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    model.order.extend(branch);
+
+    server.push(&model, &secret);
+    server.supply_state_as(&model, &secret, &stale);
+
+    assert!(server.serves("hub", &secret) && !server.serves("rogue", &secret));
 }

@@ -5,10 +5,13 @@
 
 use std::ops::Range;
 
-use ruma::{ServerName, UserId};
+use ruma::{ServerName, UserId, api::Direction};
 use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventIndex, Membership, Slot};
-use wade_store::{Batch, rooms::LogIndex};
+use wade_store::{
+    Batch,
+    rooms::{Display, LogIndex},
+};
 
 use super::Basis;
 use crate::{Result, View};
@@ -22,6 +25,16 @@ pub struct Absence {
     pub participation: u32,
     /// The earlier rows that are kept from one user meanwhile.
     pub withheld: Range<LogIndex>,
+    /// The event of the last row before it. Events are numbered as they are stored.
+    last_event: Option<EventIndex>,
+}
+
+impl Absence {
+    /// Whether it keeps from its user an `event` that has no row, as one of an earlier state may not.
+    /// They could read that before unless they were never in the room.
+    pub fn withholds_unplaced(&self, event: EventIndex) -> bool {
+        self.withheld.start == LogIndex::MIN && Some(event) <= self.last_event
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,8 +63,17 @@ impl View {
             if self.is_absence_awaited(participation, user)? {
                 let end = LogIndex::floor_of(participation);
                 let withheld = self.read_before(participation, user)?..end;
-                absences
-                    .extend((!withheld.is_empty()).then_some(Absence { participation, withheld }));
+                if !withheld.is_empty() {
+                    let rows = self.store().log(
+                        self.number(),
+                        LogIndex::MIN..end,
+                        Direction::Backward,
+                        Display::Hidden,
+                        1,
+                    )?;
+                    let last_event = rows.first().map(|row| row.event);
+                    absences.push(Absence { participation, withheld, last_event });
+                }
             }
         }
         Ok(absences)

@@ -4,7 +4,7 @@ use ruma::{ServerName, events::StateEventType};
 use wade_graph::{Event, HistoryVisibility, Prefix, RoomState};
 use wade_store::rooms::LogIndex;
 
-use super::basis::Basis;
+use super::{basis::Basis, stays::is_join};
 use crate::{
     Removal, Result, View,
     ancestry::{self, Descent},
@@ -29,6 +29,35 @@ impl View {
         Ok(state.known_on(self, server)?.joined > 0
             || basis.meta.log_index.is_some_and(|row| row < removal.readable_until)
                 && self.has_joined_after(server, event, state)?)
+    }
+
+    /// Whether `server`, which is out, is joined `before` a message only by a state that a peer may have told falsely.
+    /// We do not record on which told state that rests, so all must have been checked.
+    pub(super) fn is_in_on_an_unchecked_word(
+        &self,
+        server: &ServerName,
+        message: &Event,
+        basis: &Basis,
+        before: RoomState,
+    ) -> Result<bool> {
+        let status = &self.status;
+        if message.state_key().is_some()
+            || !basis.meta.below_join && basis.meta.supplied_state.is_none()
+            || status.unchecked.is_empty() && status.disputes.is_empty()
+        {
+            return Ok(false);
+        }
+        let mut is_in = false;
+        for member in before.known().entries(self, Prefix::server(server)) {
+            let Some(join) = Some(member?).filter(is_join) else { continue };
+            // An exit that is no shallower than the message cannot be its ancestor.
+            let exit = status.state.known().event(self, join.slot)?;
+            if exit.is_some_and(|it| it.depth() >= message.depth()) {
+                return Ok(false);
+            }
+            is_in = true;
+        }
+        Ok(is_in)
     }
 
     /// Whether a user of `server` has had a join that is no ancestor of `event`, before which none of them

@@ -49,6 +49,11 @@ impl View {
             (Access::Member | Access::Restricted | Access::Removed(_), _) if is_its_own => {
                 Ok(Share::All)
             }
+            (Access::Removed(_) | Access::Outsider, Before::Known(then))
+                if self.is_in_on_an_unchecked_word(server, event, basis, then)? =>
+            {
+                Ok(Share::Undecided)
+            }
             (Access::Removed(removal), _)
                 if !self.is_from_before(&removal, server, event, basis)? =>
             {

@@ -49,6 +49,35 @@ async fn a_visitor_is_not_shown_a_topic_that_was_redacted_during_an_unfetched_ab
 }
 
 #[tokio::test]
+async fn a_visitor_is_not_shown_an_old_topic_that_was_replaced_and_redacted_during_an_unfetched_absence()
+ {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated_wade(), world.wade());
+    let ((ada, room), bob, cleo) =
+        tokio::join!(public_room(&hub), home.user("bob"), home.user("cleo"));
+    let topic = ada.set_topic(&room, "zq-secret").await;
+    talk_past_the_first_page(&ada, &room).await;
+    // Pages of history are held, and a single event is not.
+    gate.hold("limit=100");
+    gate.forbid(&["/get_missing_events/"]);
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    bob.leave(&room).await;
+    has_membership(&ada, &room, &bob, "leave").await;
+    assert_eq!(redact(&ada, &room, &topic).await, 200);
+    talk_past_the_first_page(&ada, &room).await;
+    let harmless = ada.set_topic(&room, "Harmless").await;
+
+    cleo.join(&room, hub.name()).await;
+
+    converge(&cleo, &ada, &room).await;
+    for event in [&harmless, &topic, &topic] {
+        let answer = cleo.event(&room, &escape(event)).await.body;
+        assert!(!answer.to_string().contains("zq-secret"), "{answer}");
+    }
+}
+
+#[tokio::test]
 async fn a_visitor_through_a_wade_resident_reads_no_name_that_was_redacted_in_our_absence() {
     assert_eq!(visitor_reads_a_redacted_name(Speaks::Wade).await, [false; 2]);
 }

@@ -128,9 +128,12 @@ async fn a_message_that_its_reader_had_to_wait_for_is_pushed_once_they_may_read_
     let lost = pen.message("Lost", slow.id().as_str());
     let (pen, leave) = (pen.citing(&ada, &bob.id).await, json!({ "membership": "leave" }));
     let kick = pen.event("m.room.member", Some(&bob.id), leave, lost.id().as_str());
+    let mut levels = ada.content(&room, "m.room.power_levels").await.ok();
+    levels["users"][moderator.user().as_str()] = 0.into();
+    ada.set_state(&room, "m.room.power_levels", levels).await;
     set_pusher(&bob, "key", json!({ "url": gateway.url })).await.ok();
 
-    // The kick waits for good. Until its parent comes, the message may follow it.
+    // The kick waits for good, and holds nobody since its sender is demoted. Until its parent comes, the message may follow it.
     push(&moderator, &hub, &[pdu(&kick), pdu(&message)]).await.ok();
     ada.sees(&room, message.id().as_str()).await;
     let later = ada.say(&room, "Meanwhile").await;

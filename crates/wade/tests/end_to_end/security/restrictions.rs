@@ -325,9 +325,10 @@ async fn a_user_keeps_the_state_from_before_an_attested_ban_once_it_counts() {
 }
 
 #[tokio::test]
-async fn a_sync_gives_all_that_a_false_ban_has_kept_back() {
-    let scene = Scene::new(Known::Pending).await;
+async fn a_sync_and_a_pusher_give_all_that_a_false_ban_has_kept_back() {
+    let (scene, mut gateway) = (Scene::new(Known::Pending).await, Gateway::start().await);
     let Scene { room, ada, bob, carol, dan, home, .. } = &scene;
+    set_pusher(bob, "key", json!({ "url": gateway.url })).await.ok();
     let content = json!({ "membership": "leave" });
     let leave = scene.dans_pen().await.event("m.room.member", Some(&dan.id), content, &scene.open);
     scene.dan_pushes(home, &scene.dans_ban(&bob.id, leave.id().as_str()).await).await;
@@ -344,6 +345,7 @@ async fn a_sync_gives_all_that_a_false_ban_has_kept_back() {
         kept_back.iter().all(|id| timeline.contains(id)) && !timeline.contains("zqopen"),
         "{sync}"
     );
+    assert_eq!(gateway.taken().await["event_id"], kept_back[1]);
     bob.say(room, "Back again").await;
 }
 
