@@ -11,3 +11,20 @@
 **The test.** `a_topics_redaction_that_crosses_its_senders_ban_is_void_whatever_became_of_them_since`.
 
 **The cost.** A member's new event is read from the cache when it replaces any entry, and not only a join. A first join costs nothing.
+
+## Five of forty plans still split
+
+**Found by** a tester of that fix, who played ten things that the redactor does against four that befall them on the other side. Seventeen had split before, and five now did. One of those was new.
+
+| the redactor's side | the other | cause |
+|---|---|---|
+| redacts, changes name, leaves | ban, unban | New. We voided it while the unban was current, and nothing undid that when the leave won. |
+| redacts, is kicked, joins | a kick, with or without an invite, or a ban and an unban | The removal that it crossed had lost. But a message comes back only if no removal at all has ended its stay. |
+| leaves, joins, redacts | ban | The search for the removal gave up at the earlier leave. |
+
+**The fix.** The outcome is now a function of the sender's present member event, in both directions. The redaction is void if the first removal in that line, since it parted from the line that the redaction cites, does not descend from it.
+One that a removal has hidden comes back as soon as that is no longer so.
+
+**The test.** `servers_agree_on_a_topics_redaction_whatever_befell_its_sender_on_both_sides_of_a_partition` plays all forty, on a server of each side and on a newcomer. It failed on the same five.
+
+**The cost.** A change of a member's line walks it twice for each of their hidden redactions of state.

@@ -120,6 +120,69 @@ fn a_topics_redaction_that_crosses_its_senders_ban_is_void_whatever_became_of_th
     }
 }
 
+/// Mallory redacts the topic among other `deeds` on one side of a partition, and Bob does `against` her on the other.
+/// Gives whether it is redacted on a server of each side, and on a newcomer that has read all history.
+fn outcomes_of_a_partition(deeds: &str, against: &str) -> [bool; 3] {
+    [0, 1, 2].map(|side| {
+        let mut model = room();
+        for user in [BOB, "@bea:rogue"] {
+            model.add(member(user, user, "join"));
+        }
+        model.add(model.levels(FOUNDER, json!({MALLORY: 50, BOB: 75})));
+        let target = model.add(topic(FOUNDER, "Lathes"));
+        let early = (side < 2).then(|| ada_joins(&mut model));
+        let early = early.map(|mut server| (server.resync(&model), server).1);
+        let fork = model.heads();
+        let mut sides = [(deeds, FOUNDER), (against, BOB)].map(|(steps, moderator)| {
+            let mut last = fork.clone();
+            Vec::from_iter(steps.split(' ').map(|step| {
+                let draft = match step {
+                    "redact" => {
+                        draft(MALLORY, "m.room.redaction", None, json!({"redacts": target}))
+                    }
+                    "join" | "leave" => member(MALLORY, MALLORY, step),
+                    "kick" | "unban" => member(moderator, MALLORY, "leave"),
+                    _ => member(moderator, MALLORY, step),
+                };
+                last = vec![model.add_after(draft, &last, &[])];
+                last[0].clone()
+            }))
+        });
+        let merge = model.add(message(FOUNDER, "Back"));
+        let mut server = early.unwrap_or_else(|| ada_joins(&mut model));
+        sides.rotate_left(side % 2);
+        for id in sides.concat().iter().chain([&merge]).filter(|_| side < 2) {
+            server.push(&model, id);
+        }
+        server.resync(&model);
+        scroll_back(&mut server, &model);
+        is_redacted(&server, &target)
+    })
+}
+
+#[test]
+fn servers_agree_on_a_topics_redaction_whatever_befell_its_sender_on_both_sides_of_a_partition() {
+    let mut split = Vec::new();
+    for deeds in [
+        "redact",
+        "redact leave",
+        "redact leave join",
+        "redact join",
+        "redact join leave",
+        "join redact",
+        "leave join redact",
+        "redact kick",
+        "redact kick join",
+        "redact ban",
+    ] {
+        for against in ["kick", "ban", "ban unban", "kick invite"] {
+            let outcomes = outcomes_of_a_partition(deeds, against);
+            split.extend(outcomes.contains(&!outcomes[0]).then_some((deeds, against, outcomes)));
+        }
+    }
+    assert_eq!(split, []);
+}
+
 #[test]
 fn a_topics_redaction_is_void_however_long_the_branch_of_the_ban_that_it_crossed() {
     for length in [1000, 1100, 2500] {

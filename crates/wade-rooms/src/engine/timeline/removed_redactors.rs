@@ -1,15 +1,15 @@
 //! Redactions of state events that have crossed their sender's kick or ban, and came first.
 //!
 //! Had they come second, they would have soft-failed. The state must be the same everywhere, so they
-//! soft-fail now, and come back like any other event if the removal loses. One test decides, whoever the sender is
-//! and whether the redaction came as news or as history.
+//! soft-fail now, and come back if the removal loses. One test decides, whoever the sender is and whether the
+//! redaction came as news or as history. It reads only the line of the sender's present member event, which every server has.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-use wade_graph::{AuthEvents, Change, Event, EventIndex, Graph, Membership, Slot};
+use wade_graph::{AuthEvents, Change, Event, EventIndex, Graph, Membership, Slot, State};
 
 use super::{Timeline, display::Finding};
 use crate::{
@@ -39,7 +39,35 @@ impl Timeline<'_> {
         }
         self.list_state_redactions()?;
         let own = self.own.state_redactions.by_sender.get(&change.slot).cloned();
-        self.withdraw_if_crossed(own.unwrap_or_default())
+        let own = own.unwrap_or_default();
+        own.iter().try_for_each(|&it| self.reinstate_if_no_longer_crossed(it))?;
+        self.withdraw_if_crossed(own)
+    }
+
+    /// The removal that had it hidden may have lost, also to a later exit.
+    fn reinstate_if_no_longer_crossed(&mut self, index: EventIndex) -> Result<()> {
+        let row = self.base.row_of(index)?.filter(|row| is_live(row.log_index));
+        let Some((row, then)) = row.and_then(|row| Some((row, row.state.full()?.state()))) else {
+            return Ok(());
+        };
+        let Some(event) = self.judge().hidden_message(row.log_index)? else { return Ok(()) };
+        let current = self.present.current.state();
+        if self.base.state_redacted_by(&event)?.is_none()
+            || !self.crosses_a_removal_in(then, &event)?
+            || !self.judge().would_pass_if_joined(&event, current)?
+        {
+            return Ok(());
+        }
+        let has_lost = match self.first_removal_since(&event, current)? {
+            Some(removal) => self.descent_of(&removal, &event)? == Descent::Yes,
+            None => current
+                .event(&self.base.buffer, Slot::member(event.sender()))?
+                .is_some_and(|it| !is_removal(&it)),
+        };
+        if has_lost {
+            self.reconcile(&event, Finding::CurrentState { is_allowed: true })?;
+        }
+        Ok(())
     }
 
     /// The same for every user.
@@ -112,16 +140,18 @@ impl Timeline<'_> {
         Ok(())
     }
 
-    /// Whether it is a redaction of a state event, and a removal that surely does not descend
-    /// from it has ended that stay.
+    /// Whether it is a redaction of a state event, and its sender has since been removed by an event that surely
+    /// does not descend from it.
     pub(crate) fn redacts_state_beside_its_senders_removal(
         &mut self,
         event: &Event,
     ) -> Result<bool> {
-        if self.base.state_redacted_by(event)?.is_none() {
-            return Ok(false);
-        }
-        match self.end_of_senders_stay(event)?.filter(|exit| is_removal(exit)) {
+        Ok(self.base.state_redacted_by(event)?.is_some()
+            && self.crosses_a_removal_in(self.present.current.state(), event)?)
+    }
+
+    fn crosses_a_removal_in(&mut self, state: State, event: &Event) -> Result<bool> {
+        match self.first_removal_since(event, state)? {
             Some(removal) => Ok(self.descent_of(&removal, event)? == Descent::No),
             None => Ok(false),
         }
@@ -152,29 +182,27 @@ impl Timeline<'_> {
         })
     }
 
-    /// The first exit on the way from the join that `event` cites to its sender's present member event.
-    fn end_of_senders_stay(&self, event: &Event) -> Result<Option<Arc<Event>>> {
+    /// The first kick or ban in the line of the sender's member event in `state`, since that parted from the line
+    /// which `event` cites.
+    fn first_removal_since(&self, event: &Event, state: State) -> Result<Option<Arc<Event>>> {
         let slot = Slot::member(event.sender());
         let replaced = |event: &Event| -> Result<_> {
             Ok(AuthEvents::load(&self.base.buffer, &event.auth)?.in_slot(slot).cloned())
         };
-        let (mut cited, mut exit) = (replaced(event)?, None);
-        let mut present = self.present.current.state().event(&self.base.buffer, slot)?;
+        let (mut cited, mut removal) = (replaced(event)?, None);
+        let mut present = state.event(&self.base.buffer, slot)?;
         // Events are numbered after their auth events. The removal may have crossed a change of name too.
         while let Some((old, new)) =
             cited.clone().zip(present.clone()).filter(|(a, b)| a.index != b.index)
         {
             if old.index > new.index {
-                if old.membership() != Some(Membership::Join) {
-                    return Ok(None);
-                }
                 cited = replaced(&old)?;
             } else {
                 present = replaced(&new)?;
-                exit = Some(new).filter(|it| it.membership() != Some(Membership::Join)).or(exit);
+                removal = Some(new).filter(|it| is_removal(it)).or(removal);
             }
         }
-        Ok(exit)
+        Ok(removal)
     }
 }
 
