@@ -26,4 +26,4 @@ That page is longer than its `limit`, which the specification calls a maximum. S
 
 ## What is left
 
-A page has 1,000 events at most, and a client stops there if it knows them all. A new connection has no position, so a client that keeps its history across connections is not led to what came late between two.
+A page has 1,000 events at most, so beyond that the room is now [sent as `initial`](places-in-history.md#sliding-sync). A new connection has no position, so a client that keeps its history across connections is not led to what came late between two.

@@ -27,7 +27,8 @@ The price is that reading that join in a scroll also reads the messages that the
 
 ## Sliding sync
 
-The plan was to send a room as `initial` when a late row lies behind what its client has. That was not built. [The first page of the gap](late-messages-in-sliding-sync.md) already reaches the late messages, and the tester's client gets them.
+The plan was to send a room as `initial` whenever a late row lies behind what its client has. That would repeat the required state and empty the client's cache every five seconds, where
+[the first page of the gap](late-messages-in-sliding-sync.md) already reaches the late messages. So it is done only if that page may be too short, which is so after every long gap.
 
 ## What it costs
 

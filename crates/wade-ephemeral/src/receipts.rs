@@ -1,5 +1,6 @@
 //! Read receipts: public or private, and for a whole room or one thread.
 
+mod early;
 mod own;
 mod reserve;
 mod threads;
@@ -21,6 +22,7 @@ use wade_rooms::{LogIndex, Room, View};
 use wade_store::{Batch, Store, StreamPosition, receipts::Receipt};
 
 use self::{
+    early::{Early, MOST_FOR_A_SERVER},
     own::Progress,
     reserve::Reserve,
     unconfirmed::{Unconfirmed, is_withheld},
@@ -43,6 +45,7 @@ pub struct Receipts {
     sharing: Sharing,
     unconfirmed: Unconfirmed,
     reserve: Reserve,
+    early: Early,
 }
 
 /// One receipt of an EDU: its user, the event that it names, and the rest.
@@ -61,7 +64,13 @@ struct ReceiptData {
 impl Receipts {
     pub(crate) fn start(store: Store, sharing: Sharing, handlers: &EduHandlers) -> Self {
         let unconfirmed = Unconfirmed::start(store.clone(), sharing.all_rooms());
-        let receipts = Self { store, sharing, unconfirmed, reserve: Reserve::default() };
+        let receipts = Self {
+            store,
+            sharing,
+            unconfirmed,
+            reserve: Reserve::default(),
+            early: Early::default(),
+        };
         let receiver = receipts.clone();
         handlers.register_raw(EDU_TYPE, move |origin, content| {
             let claimed = receiver.claimed_in(&origin, content)?;
@@ -145,15 +154,17 @@ impl Receipts {
         }
     }
 
-    /// The well-formed receipts of `origin`'s own users. Only public receipts are federated, and none
-    /// is read in a room that `origin` is not in.
+    /// The well-formed receipts of `origin`'s own users. Only public receipts are federated, and few
+    /// are read in a room that `origin` is not in yet.
     fn claimed_in(&self, origin: &ServerName, content: &RawValue) -> Result<Claims> {
         let mut all = Claims::new();
         each_field(content.get(), |room, by_type| {
             let room = RoomId::parse(room).ok().and_then(|id| self.sharing.room(&id));
             let Some(room) = room else { return Ok(()) };
             let claimed = all.entry(room.id().to_owned()).or_default();
-            if !room.watch().borrow().destinations.contains(origin) {
+            if !room.watch().borrow().destinations.contains(origin)
+                && by_type.get().len() > MOST_FOR_A_SERVER * MAX_ROW_BYTES
+            {
                 return Ok(());
             }
             each_field(by_type.get(), |receipt_type, by_user| match receipt_type {
@@ -173,35 +184,48 @@ impl Receipts {
             let Some(room) = self.sharing.room(&room) else { continue };
             while !claimed.is_empty() {
                 let some = claimed.split_off(claimed.len().saturating_sub(PER_COMMIT));
-                // A member has one receipt outside threads, which is smaller than its join.
-                let in_threads =
-                    some.iter().filter(|(.., it)| matches!(it.thread, ReceiptThread::Thread(_)));
-                if let count @ 1.. = in_threads.count() {
-                    self.spend_disk(&room, &origin, count).await?;
-                }
-                let unconfirmed = self.unconfirmed.clone();
-                let check = move |view: &View| -> Result<_> {
-                    let (mut batch, omitted) = checked(view, some)?;
-                    if omitted > 0 {
-                        unconfirmed.note(view, &mut batch);
-                    }
-                    Ok((batch, omitted))
-                };
-                let (batch, omitted) = room.read(check).await?;
-                if omitted > 0 {
-                    self.spend_disk(&room, &origin, omitted).await?;
-                }
-                if !batch.is_empty() {
-                    self.store.commit(batch).await?;
-                }
-                if omitted > 0 {
-                    self.unconfirmed.watch(room.clone());
-                }
+                let is_in = room.watch().borrow().destinations.contains(&origin);
+                let early = if is_in { self.save(&room, &origin, some).await? } else { some };
+                self.hold(room.id(), &origin, early);
             }
             // It may have lost its ban with a disk, and this is all that a reader shows.
             room.record_request_from(&origin).await?;
         }
         Ok(())
+    }
+
+    /// Gives those whose users are not in the room.
+    async fn save(
+        &self,
+        room: &Room,
+        origin: &OwnedServerName,
+        some: Vec<Claimed>,
+    ) -> Result<Vec<Claimed>> {
+        // A member has one receipt outside threads, which is smaller than its join.
+        let in_threads =
+            some.iter().filter(|(.., it)| matches!(it.thread, ReceiptThread::Thread(_)));
+        if let count @ 1.. = in_threads.count() {
+            self.spend_disk(room, origin, count).await?;
+        }
+        let unconfirmed = self.unconfirmed.clone();
+        let check = move |view: &View| -> Result<_> {
+            let (mut batch, omitted, outsiders) = checked(view, some)?;
+            if omitted > 0 {
+                unconfirmed.note(view, &mut batch);
+            }
+            Ok((batch, omitted, outsiders))
+        };
+        let (batch, omitted, outsiders) = room.read(check).await?;
+        if omitted > 0 {
+            self.spend_disk(room, origin, omitted).await?;
+        }
+        if !batch.is_empty() {
+            self.store.commit(batch).await?;
+        }
+        if omitted > 0 {
+            self.unconfirmed.watch(room.clone());
+        }
+        Ok(outsiders)
     }
 
     async fn spend_disk(
@@ -225,12 +249,13 @@ fn parse(origin: &ServerName, user: &str, json: &str) -> Option<Claimed> {
 }
 
 /// Saves those whose users are in the room. The event need not be here: a receipt may overtake it.
-/// Also counts the users whom a partial state omits.
-fn checked(view: &View, claimed: Vec<Claimed>) -> wade_rooms::Result<(Batch, usize)> {
-    let (mut batch, mut omitted) = (Batch::default(), 0);
+/// Also counts the users whom a partial state omits, and gives the others' back.
+fn checked(view: &View, claimed: Vec<Claimed>) -> wade_rooms::Result<(Batch, usize, Vec<Claimed>)> {
+    let (mut batch, mut omitted, mut outsiders) = (Batch::default(), 0, Vec::new());
     for (user_id, event_id, data) in claimed {
         let Ok(thread) = thread_name(&data.thread) else { continue };
         if !is_remote_member(view, &user_id)? {
+            outsiders.push((user_id, event_id, data));
             continue;
         } else if matches!(
             view.lookup(view.status().state, Slot::member(&user_id))?,
@@ -260,7 +285,7 @@ fn checked(view: &View, claimed: Vec<Claimed>) -> wade_rooms::Result<(Batch, usi
         };
         batch.set_receipt(&receipt, (!is_known).then_some(MAX_UNKNOWN_THREADS));
     }
-    Ok((batch, omitted))
+    Ok((batch, omitted, outsiders))
 }
 
 fn thread_name(thread: &ReceiptThread) -> Result<Option<String>> {

@@ -356,8 +356,13 @@ impl Pager {
         let late = Scroll { rows: late_from..all.rows.end, synced_until: LogIndex::MAX, ..all };
         let earliest = viewer.scroll(&late, range.clone(), Direction::Forward, filter, 1)?;
         if let Some(&(at, _)) = earliest.entries.first() {
-            let page =
-                viewer.scroll(&all, at..range.end, Direction::Backward, filter, MAX_LIMIT)?;
+            let page = viewer.scroll(
+                &all,
+                at..range.end,
+                Direction::Backward,
+                filter,
+                PrevBatch::LONGEST_PAGE,
+            )?;
             let limit = UInt::new_saturating(page.entries.len() as u64);
             self.request.limit = self.request.limit.max(limit);
         }

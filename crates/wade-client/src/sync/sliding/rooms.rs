@@ -182,7 +182,13 @@ pub(super) fn results(
     context.sources.notifications.of(&context.request.session.user_id, |recipient| {
         let joined = visited.iter().flatten().filter_map(|room| room.joined.as_ref());
         recipient.advance(&Vec::from_iter(joined.map(|(view, end)| (view, *end))))?;
-        for Visited { id, mut result, joined, sent, owed_after } in visited.into_iter().flatten() {
+        for visited in visited.into_iter().flatten() {
+            let Visited { id, mut result, joined, sent, owed_after, is_afresh } = visited;
+            if is_afresh {
+                for followed in [&mut connection.account_data, &mut connection.receipts] {
+                    Arc::make_mut(followed).remove(&id);
+                }
+            }
             if let Some(((view, _), events)) = joined.as_ref().zip(result.events.as_ref()) {
                 flagged.set(view.number(), events.interim_state);
             }
@@ -272,6 +278,8 @@ struct Visited {
     sent: SentInRoom,
     /// As in [`SentRoom`].
     owed_after: Option<StreamPosition>,
+    /// The client followed the room, and is told to drop it.
+    is_afresh: bool,
 }
 
 impl<'v> Visit<'v> {
@@ -322,10 +330,13 @@ impl<'v> Visit<'v> {
         }
         let extras = |_| Ok(Extras { is_due, ..Extras::default() });
         let (id, now) = (room.record.room_id.clone(), context.snapshot.now);
-        let Some(update) = RoomUpdate::of(room, &ask, now, &context.ignored, &mut sent, extras)?
-        else {
-            return Ok(None);
-        };
+        let mut update = RoomUpdate::of(room, &ask, now, &context.ignored, &mut sent, extras)?;
+        let is_afresh = update.as_ref().map_or(Ok(false), |it| is_beyond_a_page(it, &ask))?;
+        if is_afresh {
+            (ask.forgotten_at, ask.since, sent) = (ask.position(), None, SentInRoom::default());
+            update = RoomUpdate::of(room, &ask, now, &context.ignored, &mut sent, extras)?;
+        }
+        let Some(update) = update else { return Ok(None) };
         let mut result = RoomResult { is_dm: context.facts.is_direct(&id)?, ..Default::default() };
         let owed_after = ask.position().filter(|_| matches!(update, RoomUpdate::LeftMeanwhile(_)));
         let mut joined = None;
@@ -358,8 +369,20 @@ impl<'v> Visit<'v> {
                 joined = Some((view, end));
             }
         }
-        Ok(Some(Visited { id, result, joined, sent, owed_after }))
+        Ok(Some(Visited { id, result, joined, sent, owed_after, is_afresh }))
     }
+}
+
+/// Whether a late row lies so far behind what the client has that its scroll may stop short of that.
+fn is_beyond_a_page(update: &RoomUpdate, ask: &Ask) -> Result<bool> {
+    let (RoomUpdate::Joined(update), Some(since)) = (update, ask.position()) else {
+        return Ok(false);
+    };
+    if update.is_new || !update.entry.timeline.limited {
+        return Ok(false);
+    }
+    let Some(late_from) = update.view.noticed_from(since)? else { return Ok(false) };
+    Ok(!PrevBatch::reaches(&update.view, late_from, update.end.log_end)?)
 }
 
 fn events(entry: RoomEntry, room: &UserRoom, ask: &Ask, context: &Context) -> Result<RoomEvents> {

@@ -189,6 +189,22 @@ async fn a_peer_cannot_forge_receipts_or_store_them_without_bound() {
 }
 
 #[tokio::test]
+async fn a_receipt_that_overtakes_its_users_join_is_shown_after_that() {
+    let Scene { world, hub, room, ada, .. } = &Scene::new().await;
+    let (peer, said) = tokio::join!(Puppet::new(world), ada.say(room, "Welcome"));
+    let receipt = json!({ "event_ids": [said], "data": { "ts": 1 } });
+    let read = json!({ peer.user(): receipt, format!("@invented:{}", peer.name()): receipt });
+    send_edu(&peer, hub, "m.receipt", json!({ room: { "m.read": read } })).await;
+    assert!(ephemeral(&ada.sync(None).await, room, "m.receipt").is_null());
+
+    peer.join(room, hub.name()).await;
+
+    let readers = |sync: &Value| ephemeral(sync, room, "m.receipt").get(&said).cloned();
+    let readers = ada.sync_until("the receipt is shown", readers).await;
+    assert_eq!(readers, json!({ "m.read": { peer.user(): { "ts": 1 } } }));
+}
+
+#[tokio::test]
 async fn a_receipt_with_a_malformed_event_id_is_kept_apart_from_the_others() {
     let Scene { world, hub, room, ada, _other, .. } = Scene::new().await;
     let peer = Puppet::new(&world).await;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
 use ruma::MilliSecondsSinceUnixEpoch;
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -373,6 +374,24 @@ async fn the_first_page_of_a_sliding_clients_gap_reaches_the_late_messages() {
     let expected = Vec::from_iter(ada.history(room).await.into_iter().skip(1).rev());
     assert_eq!(texts(&first["chunk"], "/content/body"), expected);
     assert_eq!(texts(&page(&first["end"]).await["chunk"], "/content/body"), ["Go"]);
+}
+
+#[tokio::test]
+async fn a_late_message_beyond_the_longest_page_has_a_sliding_client_begin_afresh() {
+    let scene = Scene::new().await;
+    let Scene { room, ada, .. } = &scene;
+    stream::iter(0..1000).map(|_| ada.say(room, "More")).buffer_unordered(16).count().await;
+    ada.set_topic(room, "Weirs").await;
+    let mut slider = Slider::new(ada, 1);
+    slider.now().await;
+
+    scene.deliver(0).await;
+
+    let entry = slider.until(room, |entry| entry["limited"] == true).await;
+    assert_eq!(entry["initial"], true, "{entry}");
+    assert_eq!(texts(&entry["timeline"], "/content/body"), ["More"; 4]);
+    assert_eq!(texts(&entry["required_state"], "/content/topic"), ["Weirs"]);
+    assert_eq!(texts(&entry["required_state"], "/content/membership"), ["join"]);
 }
 
 /// Two messages are shown ahead of their missing parent, and Bob's page waits for that.
