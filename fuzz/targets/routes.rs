@@ -41,6 +41,7 @@ data_dir = "data"
 registration.mode = "open"
 limits.rate_limits = false
 federation.catch_up_wait_ms = 0
+federation.notaries = []
 "#;
 
 /// Requests change the server, so it is replaced before it drifts too far.

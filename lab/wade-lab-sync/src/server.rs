@@ -51,6 +51,7 @@ impl Server {
             log = "warn"
             client.listen = "{address}"
             federation.listen = "127.0.0.1:0"
+            federation.notaries = []
             registration.mode = "open"
             limits.rate_limits = false
             push.allow_ips = ["127.0.0.1"]"#

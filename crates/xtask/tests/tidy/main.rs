@@ -8,6 +8,7 @@ mod licences;
 mod links;
 mod lints;
 mod merges;
+mod notaries;
 mod orphans;
 mod packed_types;
 mod saved_fields;
@@ -24,14 +25,17 @@ fn root() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).expect("xtask is in crates/")
 }
 
-/// Every file under `folder` with this extension, leaving out what is built or installed.
+/// Every file under `folder` with this extension.
 fn files(folder: &Path, extension: &str) -> Vec<PathBuf> {
+    all_files(folder).filter(|path| path.extension().is_some_and(|it| it == extension)).collect()
+}
+
+/// It leaves out what is built or installed.
+fn all_files(folder: &Path) -> impl Iterator<Item = PathBuf> {
     let walk = walkdir::WalkDir::new(folder).sort_by_file_name().into_iter();
     let is_ours = |name: &str| !matches!(name, "target" | "node_modules" | ".git");
-    walk.filter_entry(|entry| is_ours(&entry.file_name().to_string_lossy()))
+    walk.filter_entry(move |entry| is_ours(&entry.file_name().to_string_lossy()))
         .map(|entry| entry.expect("the repository can be read").into_path())
-        .filter(|path| path.extension().is_some_and(|it| it == extension))
-        .collect()
 }
 
 fn read(path: &Path) -> String {

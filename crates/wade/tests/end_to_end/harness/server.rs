@@ -50,6 +50,7 @@ impl Server {
             .set("federation.tls_key", world.private_key())
             .set("federation.extra_ca", [world.authority()])
             .set("federation.allow_ips", ["127.0.0.1"])
+            .set("federation.notaries", [""; 0])
             .set("registration.mode", "open")
             .set("limits.rate_limits", false);
         server.use_new_schema();
@@ -162,6 +163,7 @@ impl Server {
 
     /// `wade <subcommand>` with this server's settings, ready for more arguments.
     pub(crate) fn command(&self, subcommand: &str) -> Command {
+        assert!(self.settings.contains_key("federation.notaries"), "no test may ask the default");
         let lines = self.settings.iter().map(|(name, value)| format!("{name} = {value}\n"));
         let config = self.folder.join("wade.toml");
         fs::write(&config, lines.collect::<String>()).unwrap();
