@@ -33,8 +33,23 @@ A debug build, on a busy machine.
 
 For the larger, an export of the import was the same as the first export, byte for byte.
 
+## The whole server's export is taken out
+
+`wade export server`, and `wade import` of its folder, were built and never released. `e546351d` has the code, its tests and its page. A tester moved servers with them for an hour, and found that a move:
+
+- ignored the ledger, so an old password worked, redacted text came back, and a stranger could take a lost name and read its rooms;
+- dropped the to-device messages that peers were owed, room keys among them;
+- fetched expired history again;
+- forgot the rooms of server notices, and left out closed rooms without failing;
+- took the past from a user whose join had crossed a ban.
+
+These have one cause. The export listed by hand what to carry, so each table and each rule about old copies had to be taught to it again, and nothing failed when one was not. To mend the five would leave the rest of
+the tables. `wade backup`, `wade restore` and `wade migrate` copy every table and follow the ledger, and they held at the same moments. So they remain the way to move a server.
+
+A user's export and a room's stay. A room's file makes no claim to be a server, and its page says what it lacks. The expired history and the crossed join are among that: they show only if a room is imported under the name of the server that wrote it.
+The tester also found redacted power levels and third-party invites whole in a room's file. Authorization needs them, so the page was wrong, and now says so.
+
 ## What stands in the way
 
 - The server must be stopped, even for one user. The store's newest records are in its memory, so a second process cannot read beside it. An admin's route could stream `View::export`.
-- Sessions are left out. Devices' keys, mailboxes and the tokens of syncs would all have to follow, and a backup does that already.
-- Nothing reads the files into Synapse, which cannot check an Argon2 hash either.
+- Nothing reads the files into Synapse.

@@ -32,10 +32,6 @@ impl Store {
         Ok(self.row(sql, params![alias])?.map(|(room_id, creator)| Alias { room_id, creator }))
     }
 
-    pub fn all_aliases(&self) -> Result<Vec<(OwnedRoomAliasId, OwnedRoomId, OwnedUserId)>> {
-        self.rows("SELECT alias, room_id, creator FROM aliases ORDER BY alias", params![])
-    }
-
     pub fn aliases_of(&self, room: &RoomId) -> Result<Vec<OwnedRoomAliasId>> {
         self.values("SELECT alias FROM aliases WHERE room_id = ?1 ORDER BY alias", params![room])
     }

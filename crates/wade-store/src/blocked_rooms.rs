@@ -9,11 +9,6 @@ impl Store {
     pub fn blocker_of(&self, room: &RoomId) -> Result<Option<OwnedUserId>> {
         self.value("SELECT blocker FROM blocked_rooms WHERE room_id = ?1", params![room])
     }
-
-    /// Each with the admin who has blocked it.
-    pub fn blocked_rooms(&self) -> Result<Vec<(ruma::OwnedRoomId, OwnedUserId)>> {
-        self.rows("SELECT room_id, blocker FROM blocked_rooms ORDER BY room_id", params![])
-    }
 }
 
 impl Batch {

@@ -98,11 +98,9 @@ impl Home {
             ),
             None => {
                 let importing = storage.folder.path().join(IMPORTING_FILE);
-                let command = fs::read_to_string(&importing).ok().filter(|it| !it.is_empty());
-                let command = command.as_deref().unwrap_or("import-synapse");
                 ensure!(
                     !importing.try_exists()?,
-                    "the import into {storage} is not complete; run `wade {command}` again, or \
+                    "the import into {storage} is not complete; run `wade import-synapse` again, or \
                      remove {} to start without any data",
                     importing.display()
                 );

@@ -35,7 +35,7 @@ pub(crate) async fn import(settings: Settings, path: &Path) -> Result<()> {
     Ok(())
 }
 
-pub(crate) async fn restore_history(room: &Room, history: Vec<OwnedEventId>) -> Result<()> {
+async fn restore_history(room: &Room, history: Vec<OwnedEventId>) -> Result<()> {
     let left = room.restore_history(history).await.context("cannot restore the room's history")?;
     if left > 0 {
         println!(
@@ -47,7 +47,7 @@ pub(crate) async fn restore_history(room: &Room, history: Vec<OwnedEventId>) -> 
 }
 
 /// This blocks.
-pub(crate) fn load_room(store: &Store, identity: &Arc<Identity>, path: &Path) -> Result<Imported> {
+fn load_room(store: &Store, identity: &Arc<Identity>, path: &Path) -> Result<Imported> {
     let mut events =
         EventFile::open(path).with_context(|| format!("cannot read {}", path.display()))?;
     let unreadable = |error: io::Error| wade_rooms::Error::Invalid(error.to_string());

@@ -141,7 +141,7 @@ fn erase_what_is_shown_though_redacted(
 }
 
 /// Otherwise threads, edits and search would be incomplete for the server's first minutes.
-pub(crate) async fn index(store: &Store, rooms: &Rooms) -> Result<()> {
+async fn index(store: &Store, rooms: &Rooms) -> Result<()> {
     let indexer = Indexer::new(store.clone());
     tracing::info!("indexing the rooms");
     for room in rooms.all() {

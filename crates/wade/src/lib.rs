@@ -87,13 +87,13 @@ enum Configured {
     Moderate(moderation::Command),
     /// Give a stopped server a new signing key, and retire the old one.
     RotateKey,
-    /// Write a room, a user or everything of a stopped server to plain files.
+    /// Write a room or a user of a stopped server to plain files.
     #[command(subcommand)]
     Export(export::Export),
-    /// Load a room into a stopped server, or a whole server's export into an empty one.
+    /// Load a room into a stopped server.
     Import {
-        /// The room's signed events, one a line, each after its auth events, or the export's folder.
-        #[arg(value_name = "ROOM.jsonl|FOLDER")]
+        /// The room's signed events, one a line, each after its auth events.
+        #[arg(value_name = "ROOM.jsonl")]
         events: PathBuf,
     },
     /// Fill a new server from a stopped Synapse, which is left as it is.
@@ -152,9 +152,6 @@ fn run_with(settings: Settings, command: Configured) -> Result<()> {
         Configured::Moderate(command) => runtime.block_on(command.run(&settings)),
         Configured::RotateKey => runtime.block_on(rotate_key::rotate_key(&settings)),
         Configured::Export(export) => runtime.block_on(export.run(&settings)),
-        Configured::Import { events } if events.is_dir() => {
-            runtime.block_on(export::import_server(&settings, &events))
-        }
         Configured::Import { events } => runtime.block_on(import::import(settings, &events)),
         Configured::ImportSynapse(import) => import.run(&settings, &runtime),
         Configured::Backup(backup) => backup::backup(&settings, backup),

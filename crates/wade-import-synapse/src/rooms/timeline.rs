@@ -68,7 +68,7 @@ fn append(
     let (Some(event), Some(group)) = (events.store(row)?, row.state_group) else { return Ok(()) };
     let reception = match row.stream_ordering.try_into() {
         _ if row.metadata.soft_failed => Reception::SoftFailed,
-        Ok(position) => Reception::Live(StreamPosition(position)),
+        Ok(position) => Reception::Live(Some(StreamPosition(position))),
         Err(_) => Reception::Backfilled,
     };
     let replaces = event.slot().and_then(|_| replaced(row)).map(|id| events.fetch(&id));

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use ruma::{EventId, OwnedEventId, RoomId};
 use serde_json::value::RawValue;
 use wade_graph::{Edits, Entry, Event, Identity, RoomVersion, State, Unverified, escaping::escape};
-use wade_store::{Store, StreamPosition, rooms::Verdict};
+use wade_store::{Store, rooms::Verdict};
 
 use super::{End, Note, Place, StateChange, Unsigned};
 use crate::{Error, Giver, History, Imported, Placement, Reception, Result, Room, RoomCopy, View};
@@ -142,8 +142,7 @@ impl Reader {
             None => self.copy.derive(event, note.rejected)?,
         };
         let reception = match place {
-            // No token of this server is that old, so each client is given the room afresh.
-            Place::Live => Reception::Live(StreamPosition(0)),
+            Place::Live => Reception::Live(None),
             Place::History => Reception::Backfilled,
             Place::Hidden => Reception::SoftFailed,
         };

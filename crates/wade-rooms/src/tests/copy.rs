@@ -60,7 +60,7 @@ fn copy_overlooking(
 }
 
 fn live(number: usize) -> Option<Reception> {
-    Some(Reception::Live(StreamPosition(10 * number as u64 + 10)))
+    Some(Reception::Live(Some(StreamPosition(10 * number as u64 + 10))))
 }
 
 fn finish(mut room: RoomCopy, model: &Model) {

@@ -8,10 +8,8 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use serde::{Serialize, de::DeserializeOwned};
-use wade_graph::escaping::{escape, unescape};
-
-use crate::text_file;
+use serde::Serialize;
+use wade_graph::escaping::unescape;
 
 /// Has `fill` make a file or a folder, which gets its name only once it is whole.
 pub(super) fn all_or_nothing(path: &Path, fill: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
@@ -42,9 +40,4 @@ pub(super) fn create<T>(path: &Path, fill: impl FnOnce(&mut dyn Write) -> Result
 
 pub(super) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     create(path, |out| Ok(writeln!(out, "{}", unescape(&serde_json::to_string_pretty(value)?))?))
-}
-
-pub(super) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let read = || anyhow::Ok(serde_json::from_str(&escape(&text_file::read(path)?))?);
-    read().with_context(|| format!("cannot read {}", path.display()))
 }

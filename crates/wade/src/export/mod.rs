@@ -1,9 +1,8 @@
-//! `wade export`: a room, a user or the whole of a stopped server, in the files that docs/exporting.md describes.
+//! `wade export`: a room or a user of a stopped server, in the files that docs/exporting.md describes.
 
 mod account;
 mod files;
 mod room;
-mod server;
 mod user;
 
 use std::path::PathBuf;
@@ -13,7 +12,6 @@ use clap::Subcommand;
 use ruma::{OwnedRoomId, UserId};
 use tokio::task::block_in_place;
 
-pub(crate) use self::server::import as import_server;
 use crate::{catching_up::existing_storage, home::Home, removals::Removals, settings::Settings};
 
 #[derive(Subcommand)]
@@ -27,15 +25,11 @@ pub(crate) enum Export {
     },
     /// What is kept about one user, with their messages and uploads, in a new folder to give them.
     User { user: String, folder: PathBuf },
-    /// All accounts, rooms and uploads, and the signing key, in a new folder that `wade import` reads.
-    Server { folder: PathBuf },
 }
 
 impl Export {
     pub(crate) async fn run(self, settings: &Settings) -> Result<()> {
-        let (Self::Room { file: path, .. }
-        | Self::User { folder: path, .. }
-        | Self::Server { folder: path }) = &self;
+        let (Self::Room { file: path, .. } | Self::User { folder: path, .. }) = &self;
         ensure!(!path.try_exists()?, "{} exists, and is not overwritten", path.display());
         let storage =
             existing_storage(settings).context("cannot export; is the server stopped?")?;
@@ -54,9 +48,6 @@ impl Export {
                     |draft: &_| user::export(&user, &home.store, &rooms, &settings.media, draft);
                 files::all_or_nothing(folder, export)
             }
-            Self::Server { folder } => files::all_or_nothing(folder, |draft| {
-                server::export(&home, &rooms, &settings.media, draft)
-            }),
         })?;
         println!("The export is in {}", path.display());
         Ok(())

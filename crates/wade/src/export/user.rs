@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use ruma::{UserId, api::Direction};
 use serde_json::{Value, json};
 use wade_graph::escaping::unescape;
@@ -20,11 +20,13 @@ pub(super) fn export(
     media: &wade_media::Settings,
     folder: &Path,
 ) -> Result<()> {
+    // Nothing in it can be read, not even who was there.
+    if let Some((_, room)) = store.closed_rooms()?.first() {
+        bail!("{room} is closed, and may have events of {user}; erase it or open it first");
+    }
     let summary = store.account_summaries(Some(user))?.pop();
     let mut account =
         Account::read(store, summary.with_context(|| format!("there is no user {user}"))?)?;
-    account.password_hash = None;
-    account.uploads.retain(|upload| !upload.quarantined);
     account.export_uploads(store, media, folder)?;
     files::write_json(&folder.join("account.json"), &account)?;
 

@@ -1,19 +1,16 @@
 //! `wade export`, and importing what it has written.
 
-use std::{
-    collections::BTreeMap,
-    fs,
-    os::unix::fs::PermissionsExt,
-    path::{Path, PathBuf},
-};
+use std::{collections::BTreeMap, fs, os::unix::fs::PermissionsExt, path::Path};
 
 use serde_json::{Value, json};
+use wade_store::{Batch, ClockReading, Store};
 
 use crate::{
     disks::complaint,
-    harness::{Server, User, World, escape, eventually, texts},
+    harness::{Server, User, World, eventually, texts},
     joining::converge,
-    media::{download, upload},
+    media::upload,
+    retention::forgets,
 };
 
 fn succeeds(server: &Server, command: &str, arguments: &[&str], path: &Path) -> String {
@@ -22,13 +19,26 @@ fn succeeds(server: &Server, command: &str, arguments: &[&str], path: &Path) -> 
     String::from_utf8(output.stdout).unwrap()
 }
 
-/// Exports the server, and leaves it stopped with nothing of its own.
-async fn export_and_wipe(world: &World, server: &mut Server) -> PathBuf {
-    let folder = world.folder(&format!("export-{}", rand::random::<u32>())).join("all");
+/// Exports the rooms, and leaves the server stopped with nothing but its key and those rooms, imported
+/// again. Gives all that the files hold, and all that the imports have said.
+async fn export_and_import(world: &World, server: &mut Server, rooms: &[&str]) -> [String; 2] {
+    let folder = world.folder("export");
+    let file = |at: usize| folder.join(format!("{at}.jsonl"));
     server.stop().await;
-    succeeds(server, "export", &["server"], &folder);
+    for (at, room) in rooms.iter().enumerate() {
+        succeeds(server, "export", &["room", room], &file(at));
+        assert_eq!(fs::metadata(file(at)).unwrap().permissions().mode() & 0o77, 0);
+    }
+    let key = fs::read(server.data_dir().join("signing.key")).unwrap();
     server.lose_everything();
-    folder
+    fs::create_dir(server.data_dir()).unwrap();
+    fs::write(server.data_dir().join("signing.key"), key).unwrap();
+    fs::write(server.data_dir().join("key-is-unused"), "").unwrap();
+    let files = || (0..rooms.len()).map(file);
+    [
+        files().map(|it| fs::read_to_string(it).unwrap()).collect(),
+        files().map(|it| succeeds(server, "import", &[], &it)).collect(),
+    ]
 }
 
 /// The room's state, and each event of its history as the user is shown it.
@@ -46,15 +56,11 @@ async fn portrait(user: &User, room: &str) -> (BTreeMap<(String, String), String
 }
 
 #[tokio::test]
-async fn a_whole_server_is_the_same_after_an_export_and_an_import_and_goes_on_federating() {
+async fn rooms_are_the_same_after_an_export_and_an_import_and_go_on_federating() {
     let world = World::new();
     let (mut home, hub) = tokio::join!(world.wade(), world.wade());
     let (ada, cy, bob) = tokio::join!(home.user("ada"), home.user("cy"), hub.user("bob"));
-    let own = ada
-        .create_room(
-            json!({ "preset": "public_chat", "room_alias_name": "own", "visibility": "public" }),
-        )
-        .await;
+    let own = ada.create_public_room().await;
     bob.join(&own, home.name()).await;
     let regretted = ada.say(&own, "Regretted").await;
     ada.put(&format!("/rooms/{own}/redact/{regretted}/1"), json!({})).await.ok();
@@ -74,60 +80,19 @@ async fn a_whole_server_is_the_same_after_an_export_and_an_import_and_goes_on_fe
     ada.join(&joined, hub.name()).await;
     converge(&ada, &bob, &joined).await;
     ada.say(&joined, "Three").await;
-    let file = upload(&ada, "plan.txt", "text/plain", b"The plan").await;
-    let backup = json!({ "algorithm": "m.megolm_backup.v1.curve25519-aes-sha2", "auth_data": { "public_key": "abc" } });
-    let version = ada.post("/room_keys/version", backup).await.text("version");
-    let key = json!({ "first_message_index": 0, "forwarded_count": 0, "is_verified": true, "session_data": { "ciphertext": "x", "ephemeral": "y", "mac": "z" } });
-    ada.put(&format!("/room_keys/keys/{own}/s1?version={version}"), key).await.ok();
-    ada.put(&format!("/user/{}/rooms/{own}/tags/m.favourite", ada.id), json!({})).await.ok();
-    ada.put(
-        "/pushrules/global/content/solder",
-        json!({ "pattern": "solder", "actions": ["notify"] }),
-    )
-    .await
-    .ok();
-    ada.put(&format!("/profile/{}/displayname", ada.id), json!({ "displayname": "Ada L." }))
-        .await
-        .ok();
-    let paths = [
-        format!("/room_keys/keys?version={version}"),
-        format!("/user/{}/rooms/{own}/tags", ada.id),
-        format!("/profile/{}", ada.id),
-        format!("/directory/room/{}", escape(&format!("#own:{}", home.name()))),
-        format!("/directory/list/room/{own}"),
-        "/pushrules/".to_owned(),
-    ];
-    for room in [&own, &private, &joined] {
-        let is_renamed = async || {
-            let member = ada.content(room, &format!("m.room.member/{}", ada.id)).await.ok();
-            (member["displayname"] == "Ada L.").then_some(())
-        };
-        eventually("the new name is in the room", is_renamed).await;
-    }
     let everything = async |ada: &User, cy: &User| {
-        let mut answers = Vec::new();
-        for path in &paths {
-            answers.push(ada.get(path).await.ok());
-        }
-        let rooms = [
-            portrait(ada, &own).await,
-            portrait(ada, &joined).await,
-            portrait(ada, &private).await,
-        ];
-        (answers, rooms, portrait(cy, &private).await, download(ada, &file).await.into_body())
+        let hers = [portrait(ada, &own).await, portrait(ada, &joined).await];
+        (hers, portrait(ada, &private).await, portrait(cy, &private).await)
     };
     let before = everything(&ada, &cy).await;
 
-    let folder = export_and_wipe(&world, &mut home).await;
-    assert!(!fs::read_to_string(folder.join("rooms/1.jsonl")).unwrap().contains("Regretted"));
-    assert_eq!(fs::metadata(folder.join("signing.key")).unwrap().permissions().mode() & 0o77, 0);
-    assert!(succeeds(&home, "import", &[], &folder).contains("2 users and 3 rooms"));
+    let [files, _] = export_and_import(&world, &mut home, &[&own, &private, &joined]).await;
+    assert!(!files.contains("Regretted"));
 
     // Nothing may come back from the hub instead.
     hub.signal(rustix::process::Signal::STOP);
     home.start().await;
-    let (ada, cy) =
-        (User::log_in(&home.client(), "ada").await, User::log_in(&home.client(), "cy").await);
+    let (ada, cy) = (home.user("ada").await, home.user("cy").await);
     assert_eq!(everything(&ada, &cy).await, before);
     assert_eq!(cy.history(&private).await, ["With Cy"]);
     hub.signal(rustix::process::Signal::CONT);
@@ -136,7 +101,6 @@ async fn a_whole_server_is_the_same_after_an_export_and_an_import_and_goes_on_fe
         ada.sees(room, &bob.say(room, "Noted").await).await;
         converge(&ada, &bob, room).await;
     }
-    home.user("dee").await;
 }
 
 #[tokio::test]
@@ -158,14 +122,12 @@ async fn a_room_that_was_joined_keeps_the_history_that_was_fetched_and_fetches_t
     let before = latest(&ada).await;
     hub.stop().await;
 
-    let folder = export_and_wipe(&world, &mut home).await;
-    assert!(
-        fs::read_to_string(folder.join("rooms/1.jsonl")).unwrap().contains(r#""fetched":true"#)
-    );
-    assert!(!succeeds(&home, "import", &[], &folder).contains("old events"));
+    let [file, printed] = export_and_import(&world, &mut home, &[&room]).await;
+    assert!(file.contains(r#""fetched":true"#));
+    assert!(!printed.contains("old events"));
 
     home.start().await;
-    let ada = User::log_in(&home.client(), "ada").await;
+    let ada = home.user("ada").await;
     assert_eq!(latest(&ada).await, before);
     hub.start().await;
     ada.sees(&room, &bob.say(&room, "Back").await).await;
@@ -225,42 +187,6 @@ async fn a_room_goes_into_a_server_that_has_users_whole_or_not_at_all() {
 }
 
 #[tokio::test]
-async fn an_import_that_fails_leaves_no_server_that_starts_and_can_be_run_again() {
-    let world = World::new();
-    let mut home = world.wade().await;
-    let ada = home.user("ada").await;
-    let rooms = [ada.create_public_room().await, ada.create_public_room().await];
-    upload(&ada, "plan.txt", "text/plain", b"The plan").await;
-    let folder = export_and_wipe(&world, &mut home).await;
-    let (path, name) = (folder.join("rooms/2.jsonl"), home.name().to_owned());
-    let import = |server: &Server| complaint(server.command("import").arg(&folder));
-    assert!(import(home.set("server_name", "other.test")).contains("name cannot be changed"));
-    assert!(!home.set("server_name", name).data_dir().exists());
-
-    let file = fs::read_dir(folder.join("media")).unwrap().next().unwrap().unwrap().path();
-    fs::write(&file, "The").unwrap();
-    assert!(import(&home).contains("has 3 bytes, and should have 8"));
-    assert!(home.refuses_to_start().await.contains("run `wade import` again"));
-    fs::write(&file, "The plan").unwrap();
-    fs::write(home.data_dir().join("admin.token"), "spent").unwrap();
-
-    let whole = fs::read(&path).unwrap();
-    fs::write(&path, &whole[..whole.len() / 2]).unwrap();
-    assert!(import(&home).contains("2.jsonl, line"));
-    assert!(home.refuses_to_start().await.contains("run `wade import` again"));
-    fs::write(&path, whole).unwrap();
-    succeeds(&home, "import", &[], &folder);
-    assert!(import(&home).contains("needs an empty one"));
-    assert!(!home.data_dir().join("admin.token").exists());
-
-    home.start().await;
-    let ada = User::log_in(&home.client(), "ada").await;
-    for room in &rooms {
-        ada.sees(room, &ada.say(room, "Still here").await).await;
-    }
-}
-
-#[tokio::test]
 async fn a_user_is_given_what_is_theirs_and_nothing_of_others() {
     let world = World::new();
     let mut home = world.wade().await;
@@ -290,4 +216,35 @@ async fn a_user_is_given_what_is_theirs_and_nothing_of_others() {
     for not_hers in ["Bob's", "$argon2", &ada.token] {
         assert!(!all.contains(not_hers), "{not_hers} is in {all}");
     }
+}
+
+/// On the clock by which a stopped server counts ages.
+async fn let_a_day_pass(server: &Server) {
+    let (store, mut batch) = (Store::open_in(&server.data_dir()).unwrap(), Batch::default());
+    let reading = store.last_clock_reading(0).unwrap();
+    batch.set_clock_reading(ClockReading { counted: reading.counted + 86_400_000, ..reading });
+    store.commit(batch).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_imported_rooms_history_counts_from_the_import() {
+    let world = World::on_sqlite();
+    let (mut old, mut new) = tokio::join!(world.wade(), world.wade());
+    let (ada, bob) = tokio::join!(old.user("ada"), new.user("bob"));
+    let (room, own) = (ada.create_public_room().await, bob.create_public_room().await);
+    let readable = json!({ "history_visibility": "world_readable" });
+    ada.set_state(&room, "m.room.history_visibility", readable).await;
+    ada.say(&room, "The minutes").await;
+    bob.say(&own, "zq-from-last-year").await;
+    tokio::join!(old.stop(), new.stop());
+    let_a_day_pass(&new).await;
+    let file = world.folder("export").join("room.jsonl");
+    succeeds(&old, "export", &["room", &room], &file);
+
+    succeeds(&new, "import", &[], &file);
+
+    new.set("retention.messages_for", "1h").set("retention.redacted_for", "1s").start().await;
+    // A pass erases only once it has been through every room.
+    forgets(&new, "zq-from-last-year").await;
+    assert_eq!(bob.history(&room).await, ["The minutes"]);
 }

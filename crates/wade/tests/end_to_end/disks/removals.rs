@@ -6,7 +6,7 @@ use serde_json::json;
 
 use super::{
     backups::{back_up, restore},
-    copy_disk, put_data_back,
+    complaint, copy_disk, put_data_back,
 };
 use crate::harness::{Gate, Server, User, World, eventually, texts};
 
@@ -96,6 +96,18 @@ async fn a_purged_room_of_an_old_data_folder_is_closed_until_the_operator_brings
     assert_eq!(ada.history(&other).await, ["Meanwhile"]);
     let sync = ada.sync(Some(&token)).await;
     assert!(sync["rooms"]["join"][&room].to_string().contains("m.room.create"), "{sync}");
+}
+
+#[tokio::test]
+async fn a_users_export_is_refused_while_a_closed_room_may_have_their_events() {
+    let world = World::on_sqlite();
+    let (mut server, _, room, _) = with_a_closed_room(&world).await;
+    server.stop().await;
+    let folder = world.folder("export").join("ada");
+
+    let said = complaint(server.command("export").args(["user", "ada"]).arg(&folder));
+
+    assert!(said.contains(&format!("{room} is closed")) && !folder.exists(), "{said}");
 }
 
 #[tokio::test]

@@ -27,8 +27,9 @@ use crate::{
 /// How an event reached the other homeserver's timeline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reception {
-    /// As news, which a sync token at or after this reserved position has seen.
-    Live(StreamPosition),
+    /// As news, which a sync token at or after this reserved position has seen. Without one, it has
+    /// come with the room, for clients and for retention alike.
+    Live(Option<StreamPosition>),
     Backfilled,
     SoftFailed,
 }
@@ -142,7 +143,7 @@ impl Copier {
         engine.present.current.set(after);
         self.advance_heads(event, after)?;
         self.record_departure(event, before)?;
-        if let Reception::Live(position) = reception {
+        if let Reception::Live(Some(position)) = reception {
             self.mark(position, row);
         }
         Ok(())
