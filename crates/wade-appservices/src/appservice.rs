@@ -32,9 +32,7 @@ impl Appservice {
         us: &ServerName,
         web: WebClient,
     ) -> Result<Self, RegistrationError> {
-        let sender = UserId::parse(format!("@{}:{us}", registration.sender_localpart)).ok();
-        let sender = sender.filter(|id| id.server_name() == us && id.validate_historical().is_ok());
-        let sender = sender.ok_or_else(|| RegistrationError::Sender(registration.id.clone()))?;
+        let sender = registration.sender(us)?;
         Ok(Self { registration: registration.into(), sender, web, is_back: Arc::default() })
     }
 

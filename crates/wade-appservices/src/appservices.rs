@@ -80,14 +80,9 @@ impl Appservices {
     }
 
     pub fn check(&self, registrations: Vec<Registration>) -> Result<Checked, RegistrationError> {
-        let (mut all, present) = (Vec::<Appservice>::new(), self.all());
+        Registration::check_together(&registrations, &self.us)?;
+        let (mut all, present) = (Vec::new(), self.all());
         for registration in registrations {
-            if all.iter().any(|other| other.id() == registration.id) {
-                return Err(RegistrationError::SameId(registration.id));
-            }
-            if let Some(other) = with_token(&all, &registration.as_token) {
-                return Err(RegistrationError::SameToken(other.id().into(), registration.id));
-            }
             all.push(match present.iter().find(|it| it.registration.file == registration.file) {
                 Some(unchanged) => unchanged.clone(),
                 None => Appservice::new(registration, &self.us, self.web.clone())?,
@@ -209,7 +204,8 @@ impl Appservices {
         if all.is_empty() {
             return None;
         }
-        with_token(&all, &TokenDigest::of(token)).filter(|it| it.may_connect_from(ip)).cloned()
+        let token = TokenDigest::of(token);
+        all.iter().find(|it| it.registration.as_token == token && it.may_connect_from(ip)).cloned()
     }
 
     /// Refuses a user ID that an application service other than `by` has reserved, or that lies
@@ -278,8 +274,4 @@ impl Appservices {
             Payer::Stranger(_) | Payer::Member(_) => Ok(self.outsiders_queries.admit(payer)?),
         }
     }
-}
-
-fn with_token<'a>(all: &'a [Appservice], token: &TokenDigest) -> Option<&'a Appservice> {
-    all.iter().find(|it| it.registration.as_token == *token)
 }

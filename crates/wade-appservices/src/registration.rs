@@ -3,6 +3,7 @@
 use std::{fmt, net::IpAddr};
 
 use http::HeaderValue;
+use ruma::{OwnedUserId, ServerName, UserId};
 use serde::Deserialize;
 use serde_saphyr::{DuplicateKeyPolicy, Options, UserMessageFormatter};
 use sha2::{Digest, Sha256};
@@ -60,6 +61,26 @@ pub enum RegistrationError {
 }
 
 impl Registration {
+    /// Refuses registrations that the server `us` cannot have at the same time.
+    pub fn check_together(all: &[Self], us: &ServerName) -> Result<(), RegistrationError> {
+        for (count, new) in all.iter().enumerate() {
+            let earlier = &all[..count];
+            if earlier.iter().any(|it| it.id == new.id) {
+                return Err(RegistrationError::SameId(new.id.clone()));
+            } else if let Some(other) = earlier.iter().find(|it| it.as_token == new.as_token) {
+                return Err(RegistrationError::SameToken(other.id.clone(), new.id.clone()));
+            }
+            new.sender(us)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn sender(&self, us: &ServerName) -> Result<OwnedUserId, RegistrationError> {
+        let sender = UserId::parse(format!("@{}:{us}", self.sender_localpart)).ok();
+        let sender = sender.filter(|id| id.server_name() == us && id.validate_historical().is_ok());
+        sender.ok_or_else(|| RegistrationError::Sender(self.id.clone()))
+    }
+
     pub fn parse(yaml: &str) -> Result<Self, RegistrationError> {
         // An error would otherwise show the lines around it, and a token may be among them.
         let options: Options = serde_saphyr::options! {

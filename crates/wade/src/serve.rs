@@ -24,6 +24,7 @@ use crate::{
     metrics::Metrics,
     one_port::one_port,
     process,
+    reload::EarlyReloads,
     rotate_key::refuse_retired_key,
     settings::Settings,
     storage::Storage,
@@ -54,10 +55,11 @@ fn start_over() -> Result<()> {
 }
 
 /// If the start fails after the lease was taken, `starting_on` is left with the database.
-async fn start_and_serve(settings: Settings, starting_on: &mut Option<Postgres>) -> Result<()> {
+async fn start_and_serve(mut settings: Settings, starting_on: &mut Option<Postgres>) -> Result<()> {
     let space = disk::Space::of(&settings)?;
     let mut stop_signal = pin!(process::stop_signal()?);
-    let (hangups, reloads) = (process::hangups()?, process::hangups()?);
+    let hangups = process::hangups()?;
+    let mut reloads = EarlyReloads::new(process::hangups()?, &settings);
     process::raise_open_files_limit();
     wade_tasks::spawn_worker("measuring memory", memory::measure(settings.memory_bytes));
 
@@ -78,6 +80,7 @@ async fn start_and_serve(settings: Settings, starting_on: &mut Option<Postgres>)
                 let (folder, postgres) = active?;
                 Storage::on_postgres(folder, starting_on.insert(postgres).clone())?
             }
+            () = reloads.follow() => return Ok(()),
             () = &mut stop_signal => return Ok(()),
         },
     };
@@ -107,6 +110,7 @@ async fn start_and_serve(settings: Settings, starting_on: &mut Option<Postgres>)
 
     let (peers_too, clients_too) =
         (settings.client_serves_federation, settings.federation.serve_clients);
+    let reloads = reloads.apply_to(&mut settings);
     let Assembled { client_api, federation_api, monitor, clock, uplink, reloadable } =
         assemble(settings, &home).await?;
     // Before any request, since a restore takes a ledger without this note for none.

@@ -35,6 +35,12 @@ impl Written {
         let names = self.texts.keys().chain(other.texts.keys()).copied();
         names.filter(|name| self.texts.get(name) != other.texts.get(name)).collect()
     }
+
+    /// Gives the settings with these `names` the texts that they have in `other`.
+    pub(crate) fn take_from(&mut self, other: Self, names: &[&str]) {
+        self.texts.retain(|name, _| !names.contains(name));
+        self.texts.extend(other.texts.into_iter().filter(|(name, _)| names.contains(name)));
+    }
 }
 
 impl Source {

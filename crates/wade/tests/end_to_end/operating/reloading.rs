@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::{
     appservices::bridge::{AS_TOKEN, Bridge, LOGIN_TYPE},
@@ -130,4 +130,64 @@ async fn a_bridge_is_added_changed_and_removed_without_a_restart() {
     home.set("appservices.registrations", [bridge.register(&world, "")]).reload().await;
     bridge.receives_event(&ada.say(&room, "Welcome back").await).await;
     assert_eq!(bridge.messages()[60..], ["Welcome back"]);
+}
+
+/// A server on PostgreSQL, and its standby.
+async fn two_processes(world: &World) -> [Server; 2] {
+    let active = world.wade().await;
+    let mut standby = active.second_process();
+    standby.start_as_standby().await;
+    [active, standby]
+}
+
+async fn take_over([active, standby]: &mut [Server; 2]) {
+    active.stop().await;
+    let is_ready = async || standby.client().is_ready().await.then_some(());
+    eventually("the standby takes over", is_ready).await;
+}
+
+#[tokio::test]
+async fn a_standby_takes_over_without_contacting_a_server_that_a_reload_has_denied() {
+    let world = World::on_postgres();
+    let (mut both, eves, friends) =
+        tokio::join!(two_processes(&world), Puppet::on_another_host(&world), Puppet::new(&world));
+    let ada = both[0].user("ada").await;
+    let room = ada.create_public_room().await;
+    eves.join(&room, both[0].name()).await;
+    friends.join(&room, both[0].name()).await;
+    friends.go_down();
+    for process in &mut both {
+        process.set("federation.denied_servers", ["localhost"]).reload().await;
+    }
+    ada.say(&room, "Between ourselves").await;
+
+    take_over(&mut both).await;
+
+    let is_it = |event: &Value| event["content"]["body"] == "Between ourselves";
+    friends.come_back();
+    friends.is_pushed(is_it).await;
+    assert!(!eves.pushed().iter().any(is_it));
+    // The denial counts as in force, so to take it back is a change.
+    both[1].unset("federation.denied_servers").reload().await;
+    let ada = User::log_in(&both[1].client(), "ada").await;
+    ada.say(&room, "Welcome back").await;
+    eves.is_pushed(|event| event["content"]["body"] == "Welcome back").await;
+}
+
+#[tokio::test]
+async fn a_standby_takes_over_with_the_bridges_of_its_last_good_reload() {
+    let world = World::on_postgres();
+    let mut both = two_processes(&world).await;
+    let file = Bridge::start(both[0].client()).await.register(&world, "");
+    for process in &mut both {
+        process.set("appservices.registrations", [&file]).reload().await;
+    }
+    let ghost = json!({ "type": LOGIN_TYPE, "username": "irc_gus" });
+    let login = both[0].client().with_token(AS_TOKEN).post("/register", ghost).await;
+    let outcome = both[1].set("appservices.registrations", [&file, &file]).reload().await;
+    assert!(outcome.contains("two application services"), "{outcome}");
+
+    take_over(&mut both).await;
+
+    User::from_login(&both[1].client(), login).get("/account/whoami").await.ok();
 }
