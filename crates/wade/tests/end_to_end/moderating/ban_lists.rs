@@ -83,6 +83,21 @@ async fn a_listed_user_can_neither_invite_nor_join_until_the_rule_is_taken_back(
 }
 
 #[tokio::test]
+async fn a_forced_join_of_a_listed_user_sends_no_invite() {
+    let world = World::new();
+    let scene = Scene::new(&world).await;
+    let (admin, eva) = (super::admin(&scene.home, "root").await, scene.home.user("eva").await);
+    let room = admin.create_public_room().await;
+    scene.ban("user", "@ev?:*").await;
+    _ = scene.invites_get(&scene.eve, 403).await;
+
+    let path = format!("/_synapse/admin/v1/join/{}", escape(&room));
+    admin.post(&path, json!({ "user_id": eva.id })).await.refused(403, "M_FORBIDDEN");
+
+    admin.content(&room, &format!("m.room.member/{}", eva.id)).await.refused(404, "M_NOT_FOUND");
+}
+
+#[tokio::test]
 async fn a_listed_room_cannot_be_entered_and_a_listed_server_is_no_peer() {
     let world = World::new();
     let mut scene = Scene::new(&world).await;

@@ -342,6 +342,25 @@ async fn an_admin_joins_a_user_to_a_room_only_where_its_rules_or_the_admins_invi
 }
 
 #[tokio::test]
+async fn a_forced_join_goes_through_the_server_that_it_names_and_leaves_no_invite_if_it_fails() {
+    let world = World::new();
+    let (home, hub) = tokio::join!(world.wade(), world.wade());
+    let (ada, cy, bob) = tokio::join!(admin(&home, "ada"), home.user("cy"), hub.user("bob"));
+    let force = async |room: &str| {
+        let path = format!("/_synapse/admin/v1/join/{}?server_name={}", escape(room), hub.name());
+        ada.post(&path, json!({ "user_id": cy.id })).await
+    };
+    let (far, shut) = (bob.create_public_room().await, ada.create_room(json!({})).await);
+    ada.set_state(&shut, "m.room.join_rules", json!({ "join_rule": "private" })).await;
+
+    force(&shut).await.refused(403, "M_FORBIDDEN");
+    assert_eq!(force(&far).await.text("room_id"), far);
+
+    let member = ada.content(&shut, &format!("m.room.member/{}", cy.id)).await;
+    assert_eq!(member.text("membership"), "leave");
+}
+
+#[tokio::test]
 async fn the_admin_whom_a_creator_makes_can_upgrade_the_room() {
     let server = World::new().wade().await;
     let (founder, heir) = (server.user("founder").await, server.user("heir").await);
