@@ -106,7 +106,11 @@ impl KeyRing {
         trusted: Trusted,
         extension_mode: ExtensionMode,
     ) -> wade_store::Result<Self> {
-        let signed_until = store.read(Store::latest_date).await?;
+        let us = identity.clone();
+        let signed_until = move |store: &Store| {
+            ImportedKeys::stored(&us.server_name, store)?.end_of_others(&us.key_id(), store)
+        };
+        let signed_until = store.read(signed_until).await?;
         let ring = Ring::load(store).await?;
         ring.update(&identity.server_name, |held| held.adopt(&identity, signed_until));
         Ok(Self(Arc::new(Shared {

@@ -2,7 +2,8 @@
 //!
 //! Each note has the system's date and a *counted* time, which never jumps. Both are in milliseconds.
 
-use ruma::{MilliSecondsSinceUnixEpoch, UInt};
+use ruma::{MilliSecondsSinceUnixEpoch, ServerName, UInt};
+use wade_graph::EventIndex;
 
 use crate::{Batch, Result, Store, StreamPosition, value::params};
 
@@ -49,12 +50,29 @@ impl Store {
         Ok(self.value(sql, params![position, counted])?.unwrap_or(0))
     }
 
-    /// The present date, or a slightly later one that was noted before the clock went back.
-    pub fn latest_date(&self) -> Result<MilliSecondsSinceUnixEpoch> {
+    /// The date from which on `us` has signed nothing: the present one, unless some event is slightly
+    /// ahead of it, or our clock was. It reads every event, so it is only for retiring a key.
+    pub fn signed_until(&self, us: &ServerName) -> Result<MilliSecondsSinceUnixEpoch> {
         let now = u64::from(MilliSecondsSinceUnixEpoch::now().get());
+        // These stand for the events that are not stored, or no longer.
         let sql = "SELECT MAX(time) FROM stream_times WHERE time > ?1 AND time <= ?2";
         let noted: Option<u64> = self.value(sql, params![now, now + MOST_AHEAD])?.flatten();
-        Ok(MilliSecondsSinceUnixEpoch(UInt::new_saturating(noted.unwrap_or(now))))
+        let mut until = noted.unwrap_or(now);
+        for room in self.rooms()? {
+            let mut from = EventIndex(0);
+            while let signed = self.signed_by(room.number, us, from)?
+                && let Some(last) = signed.last()
+            {
+                from = EventIndex(last.0 + 1);
+                let dates =
+                    self.glances(room.number, &room.id, &signed)?.into_iter().map(|it| it.time);
+                until = dates
+                    .filter(|&it| it <= now + MOST_AHEAD)
+                    .map(|it| it + 1)
+                    .fold(until, u64::max);
+            }
+        }
+        Ok(MilliSecondsSinceUnixEpoch(UInt::new_saturating(until)))
     }
 
     /// The count begins at an earlier build's last note, and no later than the present `date`.

@@ -62,7 +62,7 @@ pub(crate) async fn follow_ledger(
         successor.is_some_and(|it| known.backdate_retirement(&old.key_id(), it.since));
     for (nth, it) in listed.iter().enumerate().filter(|(_, it)| it.id != id) {
         if !known.has(&it.id) {
-            known.add_retired(it.id.clone(), it.key, home.store.latest_date()?);
+            known.add_retired(it.id.clone(), it.key, home.store.signed_until(&old.server_name)?);
             has_changed = true;
         }
         has_changed |=
@@ -75,8 +75,7 @@ pub(crate) async fn follow_ledger(
     }
     if listed.last().is_none_or(|last| last.id != id || last.key != key) {
         let known = ImportedKeys::stored(&old.server_name, &home.store)?;
-        let now = home.store.latest_date()?;
-        let since = known.end_of_others(&id).map_or(now, |end| end.min(now));
+        let since = known.end_of_others(&id, &home.store)?;
         // A takeover must not wait for a sync, nor a start for room on the disk. The next start tries again.
         if let Err(error) = append(&file, Listed { id, key, since }.line().as_bytes()) {
             tracing::warn!("{error:#}");

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use ruma::{MilliSecondsSinceUnixEpoch, ServerName, serde::Base64};
+use ruma::{ServerName, serde::Base64};
 use wade_graph::Identity;
 use wade_keys::ImportedKeys;
 use wade_store::Batch;
@@ -39,7 +39,7 @@ pub(crate) async fn rotate(home: &Home) -> Result<Identity> {
     let new =
         Identity::parse(&home.identity.server_name, &key).context("the new key is malformed")?;
     let mut known = ImportedKeys::stored(&home.identity.server_name, &home.store)?;
-    known.adopt_after(&new, home.store.latest_date()?);
+    known.adopt(&new, &home.store)?;
     let mut batch = Batch::default();
     known.save(&mut batch);
     home.store.commit(batch).await.with_context(|| home.storage.cannot_use())?;
@@ -67,9 +67,13 @@ async fn record_keys(Home { identity, store, storage }: &Home) -> Result<()> {
     if unknown.is_none() && known.has(&identity.key_id()) {
         return Ok(());
     }
-    known.adopt(identity);
+    known.adopt(identity, store)?;
     if let Some(other) = unknown {
-        known.add_retired(other.key_id(), other.verify_key(), MilliSecondsSinceUnixEpoch::now());
+        known.add_retired(
+            other.key_id(),
+            other.verify_key(),
+            store.signed_until(&identity.server_name)?,
+        );
     }
     let mut batch = Batch::default();
     known.save(&mut batch);
@@ -100,14 +104,14 @@ pub(crate) async fn reconcile_keys(home: &Home, backup: Option<&Path>) -> Result
         // interrupted loses neither, and the next does not take the new one for a standby's copy.
         let (mut before, mut batch) =
             (ImportedKeys::stored(&old.server_name, store)?, Batch::default());
-        before.adopt(old);
+        before.adopt(old, store)?;
         before.save(&mut batch);
         store.commit(batch).await?;
         storage.replace_secret(SIGNING_KEY_FILE, text.trim())?;
     }
     let mut batch = Batch::default();
-    known.adopt(new);
-    known.add_retired(old.key_id(), old.verify_key(), MilliSecondsSinceUnixEpoch::now());
+    known.adopt(new, store)?;
+    known.add_retired(old.key_id(), old.verify_key(), store.signed_until(&old.server_name)?);
     known.save(&mut batch);
     store.commit(batch).await?;
     let (new, old) = (new.key_id(), old.key_id());

@@ -31,7 +31,7 @@ pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
 /// We sign with Synapse's first key, and retire any other that is in its file.
 fn own_keys(Steps { config, store, .. }: Steps<'_>) -> Result<()> {
     let (mut keys, mut batch) = (ImportedKeys::of(&config.server_name), Batch::default());
-    keys.adopt(&config.signing_keys[0].1);
+    keys.adopt(&config.signing_keys[0].1, store)?;
     for (_, other) in &config.signing_keys[1..] {
         keys.add_retired(other.key_id(), other.verify_key(), Timestamp::now());
     }

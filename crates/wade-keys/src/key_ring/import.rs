@@ -62,19 +62,21 @@ impl<'a> ImportedKeys<'a> {
         self.held.backdate_retirement(id, to)
     }
 
-    /// Until when any of the server's keys other than `id` is good.
-    pub fn end_of_others(&self, id: &str) -> Option<Timestamp> {
-        self.held.owners_keys().filter(|key| key.id != id).map(|key| key.validity.end()).max()
+    /// When the server's keys other than `id` are retired, if that one takes over now. This blocks, and
+    /// reads every event if one of them is still good.
+    pub fn end_of_others(&self, id: &str, store: &Store) -> Result<Timestamp> {
+        let (others, now) = (self.held.owners_keys().filter(|key| key.id != id), Timestamp::now());
+        match others.map(|key| key.validity.end()).max() {
+            Some(end) if end > now => Ok(end.min(store.signed_until(self.server)?)),
+            end => Ok(end.unwrap_or(now)),
+        }
     }
 
-    /// Takes the key that the server signs with. The first start with another retires it.
-    pub fn adopt(&mut self, identity: &Identity) {
-        self.held.adopt(identity, Timestamp::now());
-    }
-
-    /// [`Self::adopt`] for a key whose forerunner may have signed dates `until` then.
-    pub fn adopt_after(&mut self, identity: &Identity, until: Timestamp) {
+    /// Takes the key that the server signs with, and retires any other. This blocks.
+    pub fn adopt(&mut self, identity: &Identity, store: &Store) -> Result<()> {
+        let until = self.end_of_others(&identity.key_id(), store)?;
         self.held.adopt(identity, until);
+        Ok(())
     }
 
     /// It replaces whatever is stored for the server.
