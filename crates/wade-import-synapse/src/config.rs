@@ -42,6 +42,7 @@ pub(crate) struct Config {
     /// The lines of the key file. Synapse signs with the first.
     pub signing_keys: Vec<(String, Identity)>,
     pub old_signing_keys: BTreeMap<String, OldKey>,
+    pub notaries: Vec<OwnedServerName>,
     pub pepper: String,
     /// Whether passwords and sessions are kept by the Matrix Authentication Service.
     pub delegates_logins: bool,
@@ -74,6 +75,8 @@ struct Yaml {
     signing_key: Option<String>,
     signing_key_path: Option<PathBuf>,
     old_signing_keys: Option<BTreeMap<String, OldKey>>,
+    trusted_key_servers: Option<Vec<KeyServer>>,
+    perspectives: Option<Perspectives>,
     password_config: Option<Passwords>,
     #[serde(default)]
     unused_expiration_time: Value,
@@ -85,6 +88,18 @@ struct Yaml {
     matrix_authentication_service: Value,
     #[serde(default)]
     experimental_features: Value,
+}
+
+#[derive(Deserialize)]
+struct KeyServer {
+    server_name: OwnedServerName,
+}
+
+/// The older way to name notaries.
+#[derive(Deserialize)]
+struct Perspectives {
+    #[serde(default)]
+    servers: BTreeMap<OwnedServerName, Value>,
 }
 
 #[derive(Deserialize)]
@@ -144,6 +159,7 @@ impl Config {
             media: locations.media.clone().unwrap_or(media),
             signing_keys,
             old_signing_keys: yaml.old_signing_keys.unwrap_or_default(),
+            notaries: notaries(yaml.trusted_key_servers, yaml.perspectives),
             pepper: passwords.pepper.unwrap_or_default(),
             delegates_logins,
             takes_own_passwords: !delegates_logins
@@ -161,6 +177,15 @@ impl Config {
             reservation_lifetime_ms: milliseconds(&yaml.unused_expiration_time).unwrap_or(DAY),
         })
     }
+}
+
+/// Synapse has a default only if neither setting is there.
+fn notaries(listed: Option<Vec<KeyServer>>, older: Option<Perspectives>) -> Vec<OwnedServerName> {
+    if listed.is_none() && older.is_none() {
+        return vec![ruma::owned_server_name!("matrix.org")];
+    }
+    let older = older.into_iter().flat_map(|it| it.servers.into_keys());
+    listed.into_iter().flatten().map(|it| it.server_name).chain(older).collect()
 }
 
 /// Synapse takes any value for a switch, and goes by whether Python calls it true. Even `"false"` is.
@@ -299,6 +324,15 @@ mod tests {
         }
         assert!(config_with("password_config: {pepper: salt}").takes_own_passwords);
         assert!(!config_with("password_config: {enabled: only_for_reauth}").takes_own_passwords);
+    }
+
+    #[test]
+    fn the_notaries_are_those_that_synapse_would_ask() {
+        let both =
+            "trusted_key_servers: [{server_name: a.test}]\nperspectives: {servers: {b.test: {}}}";
+        assert_eq!(config_with(both).notaries, ["a.test", "b.test"]);
+        assert_eq!(config_with("").notaries, ["matrix.org"]);
+        assert!(config_with("trusted_key_servers: []").notaries.is_empty());
     }
 
     #[test]

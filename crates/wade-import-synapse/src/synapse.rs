@@ -102,6 +102,11 @@ impl Synapse {
         &self.config.pepper
     }
 
+    /// The servers whose word it takes for others' keys.
+    pub fn notaries(&self) -> &[ruma::OwnedServerName] {
+        &self.config.notaries
+    }
+
     /// No sync token that it has given out is later than this.
     pub fn last_position(&self) -> Result<StreamPosition> {
         let last = self.source.number("SELECT MAX(stream_ordering) FROM events")?;

@@ -36,9 +36,10 @@ pub(crate) struct Assembled {
 }
 
 /// Builds the client API and the federation API, and starts the work behind them.
-pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assembled> {
+pub(crate) async fn assemble(mut settings: Settings, home: &Home) -> Result<Assembled> {
     let Home { identity, store, storage } = home;
     missing_ledger::take_precautions(home).await?;
+    crate::notaries::use_imported(storage, &mut settings)?;
     let ban_lists = watch::Sender::new(settings.chosen_ban_lists());
     let settings::Federation { outgoing, conduct, .. } = settings.federation;
     let allowing = |allow_ips| wade_net::Settings { allow_ips, ..outgoing.clone() };

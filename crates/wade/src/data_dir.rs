@@ -30,9 +30,11 @@ pub(crate) const UNUSED_KEY_FILE: &str = "key-is-unused";
 pub(crate) const REGISTRATION_TOKEN_FILE: &str = "registration.token";
 /// What Synapse added to passwords before hashing them. Only a server that was imported may have it.
 pub(crate) const PEPPER_FILE: &str = "password.pepper";
-/// The secrets that go wherever the database goes.
-pub(crate) const LASTING_SECRETS: [&str; 3] =
-    [SIGNING_KEY_FILE, REGISTRATION_TOKEN_FILE, PEPPER_FILE];
+/// The notaries that Synapse trusted. Only a server that was imported has it.
+pub(crate) const NOTARIES_FILE: &str = "notaries.json";
+/// The files that go wherever the database goes.
+pub(crate) const LASTING_SECRETS: [&str; 4] =
+    [SIGNING_KEY_FILE, REGISTRATION_TOKEN_FILE, PEPPER_FILE, NOTARIES_FILE];
 /// A registration token that makes one admin. Deleting the file gets a new one at the next start.
 pub(crate) const ADMIN_TOKEN_FILE: &str = "admin.token";
 /// What the command line shows to the admin API. Deleting the file gets a new one at the next start.

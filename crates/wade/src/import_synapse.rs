@@ -13,6 +13,7 @@ use wade_store::Store;
 
 use crate::{
     data_dir::{DataDir, IMPORTING_FILE, PEPPER_FILE, RESTORED_FILE, SIGNING_KEY_FILE},
+    notaries,
     secrets::write_pepper,
     settings::Settings,
     storage::Storage,
@@ -112,6 +113,7 @@ fn import(synapse: &Synapse, storage: &Storage, ours: &Settings) -> Result<(Stor
         if !synapse.pepper().is_empty() {
             storage.replace_secret(PEPPER_FILE, &write_pepper(synapse.pepper()))?;
         }
+        notaries::keep_imported(storage, synapse.notaries())?;
         synapse.copy(&identity, Target { store: &store, media: &ours.media })?;
     }
     Ok((store, identity))

@@ -31,6 +31,7 @@ mod metrics;
 mod migrate;
 mod missing_ledger;
 mod moderation;
+mod notaries;
 mod one_port;
 mod owed_redactions;
 mod process;

@@ -6,7 +6,7 @@ mod retention;
 mod servers;
 mod source;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::{
     collections::BTreeSet,
@@ -18,7 +18,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use ruma::OwnedServerName;
+use ruma::{OwnedServerName, owned_server_name};
 use serde::Deserialize;
 use wade_blocklist::Blocklist;
 use wade_client::{PasswordLogin, PresenceMode, Support, Turn};
@@ -40,6 +40,8 @@ use crate::{
 /// Where the settings are looked for, in this order, unless the command line names a file.
 pub(crate) const LOCAL_FILE: &str = "wade.toml";
 pub(crate) const SYSTEM_FILE: &str = "/etc/wade/wade.toml";
+
+pub(crate) const NOTARIES: &str = "federation.notaries";
 
 #[derive(Debug)]
 pub(crate) struct Settings {
@@ -323,7 +325,9 @@ impl Federation {
         let _: Option<u32> = source.take("federation.presume_dead_after_s")?;
         let conduct = wade_federation::Settings {
             old_keys: source.take("federation.old_keys")?.unwrap_or_default(),
-            notaries: source.take("federation.notaries")?.unwrap_or_default(),
+            notaries: source
+                .take(NOTARIES)?
+                .unwrap_or_else(|| vec![owned_server_name!("matrix.org")]),
             trust_witnesses: source.take("federation.trust_witnesses")?.unwrap_or(false),
             well_known: source.take("federation.well_known")?,
             catch_up_wait: Duration::from_millis(wait_ms.into()),

@@ -30,6 +30,10 @@ pub(crate) struct Written {
 }
 
 impl Written {
+    pub(crate) fn has(&self, name: &str) -> bool {
+        self.texts.contains_key(name)
+    }
+
     /// The names of the settings that `other` has otherwise.
     pub(crate) fn differences(&self, other: &Self) -> BTreeSet<&'static str> {
         let names = self.texts.keys().chain(other.texts.keys()).copied();

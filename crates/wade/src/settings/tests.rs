@@ -2,7 +2,7 @@ use std::fs;
 
 use super::*;
 
-fn read(file: &str, environment: &[(&str, &str)]) -> Result<Settings> {
+pub(crate) fn read(file: &str, environment: &[(&str, &str)]) -> Result<Settings> {
     let folder = tempfile::tempdir()?;
     let path = folder.path().join("wade.toml");
     fs::write(&path, file)?;
@@ -23,6 +23,18 @@ fn the_example_file_is_valid_with_every_line_switched_on() {
         .map(|line| line.strip_prefix('#').filter(|rest| !rest.starts_with(' ')).unwrap_or(line))
         .collect();
     assert!(read(&all_on.join("\n"), &[]).unwrap().federation.tls.is_some());
+}
+
+#[test]
+fn the_default_notary_is_turned_off_only_by_an_empty_list() {
+    let notaries = |line: &str, environment| {
+        let settings = read(&format!("server_name = 'a'\n{line}"), environment).unwrap();
+        settings.federation.conduct.notaries
+    };
+    assert_eq!(notaries("", &[]), ["matrix.org"]);
+    assert_eq!(notaries("federation.notaries = ['b.test']", &[]), ["b.test"]);
+    assert!(notaries("federation.notaries = []", &[]).is_empty());
+    assert!(notaries("", &[("WADE_FEDERATION__NOTARIES", "[]")]).is_empty());
 }
 
 #[test]

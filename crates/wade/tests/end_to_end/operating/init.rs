@@ -31,7 +31,9 @@ async fn init_and_serve_make_a_server_whose_first_user_is_its_admin() {
         assert!(printed.contains(token.trim()) && printed.contains("wade serve\n"), "{printed}");
 
         let settings = fs::read_to_string(folder.join("wade.toml")).unwrap();
-        assert!(settings.contains(r#"notaries = ["matrix.org"]"#), "{settings}");
+        // The default is shown and not set, or it would overrule the list of a Synapse that is imported.
+        let lines = Vec::from_iter(settings.lines().filter(|it| it.contains("notaries")));
+        assert_eq!(lines, [r#"#notaries = ["matrix.org"]"#]);
 
         let mut serve = wade(&folder, "serve");
         serve
