@@ -1,6 +1,6 @@
 use serde_json::json;
 
-use super::{line_with, sees_leave, try_wade, wade};
+use super::{admin, line_with, sees_leave, try_wade, wade};
 use crate::harness::{Server, Speaks, User, World, escape, eventually};
 
 async fn restart_and_erase(server: &mut Server, room: &str) {
