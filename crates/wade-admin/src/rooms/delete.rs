@@ -1,27 +1,38 @@
 //! Taking this server out of a room, and purging the room.
 //!
 //! Our users leave before the request is answered. A purged room is erased after the next start
-//! (journal/moderation.md).
+//! (journal/moderation.md), unless no other server has our last message by then.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, time::Duration};
 
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedUserId, RoomId};
 use serde::Deserialize;
 use serde_json::{Value, json, value::to_raw_value};
+use tokio::time::{Instant, sleep};
 use wade_client::{Memberships, Notices};
-use wade_graph::Membership;
+use wade_graph::{Graph, Membership};
 use wade_http::{Incoming, Json, MatrixError, Result};
-use wade_rooms::{MembershipRecord, Outside, Rooms, View};
-use wade_store::{Batch, Store, rooms::Purge};
+use wade_rooms::{MembershipRecord, Outside, Room, Rooms, View, is_dummy};
+use wade_store::{
+    Batch, Store,
+    rooms::{OutboxIndex, Purge},
+};
 
 use super::{block::set_blocked, unknown};
 use crate::admin::Admin;
+
+/// Delivery saves its progress about once a second, and a restart may follow the answer at once.
+const TIME_TO_DELIVER: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Deserialize)]
 struct Body {
     #[serde(default)]
     block: bool,
     purge: Option<bool>,
+    /// Whether to give up our messages that no other server has.
+    #[serde(default)]
+    force_purge: bool,
     /// The reason in each user's leave.
     message: Option<String>,
     /// Synapse would move the users into a new room of this user's, to show them `message`. We send a notice.
@@ -62,14 +73,18 @@ pub(crate) async fn delete(
     store.commit(batch).await?;
     admin.did(format_args!("has taken this server out of {id}"));
 
+    let mut awaits_delivery = false;
     if body.purge.unwrap_or(true) && (room.is_some() || !closed.is_empty()) {
-        let mut batch = match room {
-            Some(room) => room.read(purge).await?,
-            None => Batch::default(),
+        let (mut batch, kept_for) = match &room {
+            Some(room) => room.read(move |view| purge(view, body.force_purge)).await?,
+            None => Default::default(),
         };
         closed.iter().for_each(|(number, id)| batch.purge_room(*number, id));
         store.commit(batch).await?;
         admin.did(format_args!("has purged {id}, which will be erased after the next start"));
+        if let Some((room, place)) = room.zip(kept_for) {
+            awaits_delivery = stays_undelivered(&room, place).await?;
+        }
     }
     Ok(Json(json!({
         "delete_id": id,
@@ -77,6 +92,7 @@ pub(crate) async fn delete(
         "failed_to_kick_users": failed,
         "local_aliases": aliases,
         "new_room_id": null,
+        "org.riverbendcommons.awaits_delivery": awaits_delivery,
     })))
 }
 
@@ -136,8 +152,8 @@ async fn users_in(store: &Store, room: &RoomId) -> Result<Vec<(OwnedUserId, Memb
 }
 
 /// Each user's last member event is kept apart from the room, so that a client which syncs only
-/// after the erasure still learns that its user has left.
-fn purge(view: &View) -> Result<Batch> {
+/// after the erasure still learns that its user has left. Also gives the event that the room is kept for.
+fn purge(view: &View, is_forced: bool) -> Result<(Batch, Option<OutboxIndex>)> {
     if view.status().local_members > 0 {
         return Err(MatrixError::forbidden(
             "The room is not purged, since some users could not leave it",
@@ -166,7 +182,35 @@ fn purge(view: &View) -> Result<Batch> {
         batch.detach_membership(&user, MembershipRecord { outside, ..record });
     }
     batch.purge_room(view.number(), view.id());
-    Ok(batch)
+    let kept_for = if is_forced { None } else { last_message(view)? };
+    batch.keep_purged_room_for(view.number(), kept_for);
+    Ok((batch, kept_for))
+}
+
+/// The place of the last event in the outbox that is more than a user's own coming or going.
+fn last_message(view: &View) -> Result<Option<OutboxIndex>> {
+    for place in (0..view.status().outbox_end.0).rev().map(OutboxIndex) {
+        let found = view.store().outbox(view.number(), place..OutboxIndex(place.0 + 1))?;
+        // Only what was delivered expires.
+        let Some(&index) = found.first() else { break };
+        let event = view.event(index)?;
+        if !is_dummy(&event) && event.target() != Some(event.sender()) {
+            return Ok(Some(place));
+        }
+    }
+    Ok(None)
+}
+
+async fn stays_undelivered(room: &Room, place: OutboxIndex) -> Result<bool> {
+    let end = Instant::now() + TIME_TO_DELIVER;
+    while room.read(move |view| view.store().has_only_copy(view.number(), view.id(), place)).await?
+    {
+        if Instant::now() >= end {
+            return Ok(true);
+        }
+        sleep(LOOK_EVERY).await;
+    }
+    Ok(false)
 }
 
 pub(crate) async fn status(store: Store, _: Admin, request: Incoming) -> Result<Json<Value>> {

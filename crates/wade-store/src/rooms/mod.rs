@@ -20,7 +20,7 @@ mod sender_order;
 mod size;
 mod spool;
 mod transactions;
-mod undelivered_leaves;
+mod undelivered;
 
 use ruma::{OwnedRoomId, RoomId};
 use serde::{Serialize, de::DeserializeOwned};

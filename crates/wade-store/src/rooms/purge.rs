@@ -158,6 +158,12 @@ impl Store {
         self.tidy()?;
         let mut batch = Batch::default();
         for (number, id) in rooms {
+            if self.purge_awaits_delivery(number, &id)? {
+                tracing::warn!(
+                    "{id} is purged, and is not erased until another server has our last message"
+                );
+                continue;
+            }
             for leave in self.undelivered_leaves(number, &id)? {
                 batch.add_unheard_leave(leave);
             }

@@ -43,6 +43,9 @@ pub(crate) enum Command {
     Purge {
         #[arg(value_parser = room_id)]
         room: OwnedRoomId,
+        /// Erase it even with messages of this server's users that no other server has got.
+        #[arg(long)]
+        force: bool,
     },
 }
 
@@ -52,12 +55,12 @@ impl Command {
         let set_blocked = async |room: &RoomId, block: bool| {
             api.call(Method::PUT, &format!("{}/block", path(room)), json!({ "block": block })).await
         };
-        let leave = async |room: &RoomId, purge: bool| {
-            let answer = api.call(Method::DELETE, &path(room), json!({ "purge": purge })).await?;
+        let leave = async |room: &RoomId, body: Value| {
+            let answer = api.call(Method::DELETE, &path(room), body).await?;
             items(&answer["kicked_users"]).for_each(|user| println!("{} has left", text(user)));
             let failed = items(&answer["failed_to_kick_users"]).count();
             ensure!(failed == 0, "{failed} could not leave, and the server's log says why");
-            Ok(())
+            Ok(answer)
         };
         match self {
             Self::List => list(api).await?,
@@ -75,10 +78,17 @@ impl Command {
                 set_blocked(&room, false).await?;
                 println!("{room} is not blocked");
             }
-            Self::Leave { room } => leave(&room, false).await?,
-            Self::Purge { room } => {
-                leave(&room, true).await?;
-                println!("{room} is purged. Restart the server to erase it from the disk.");
+            Self::Leave { room } => drop(leave(&room, json!({ "purge": false })).await?),
+            Self::Purge { room, force } => {
+                let answer = leave(&room, json!({ "purge": true, "force_purge": force })).await?;
+                if answer["org.riverbendcommons.awaits_delivery"] == true {
+                    println!("{room} is purged, but no other server has our last message yet.");
+                    println!(
+                        "A restart erases it once one has, or after `wade rooms purge --force`."
+                    );
+                } else {
+                    println!("{room} is purged. Restart the server to erase it from the disk.");
+                }
             }
         }
         Ok(())

@@ -212,6 +212,7 @@ async fn a_plain_server_that_was_away_during_a_purge_is_told_of_the_leaves() {
     hub.stop().await;
     ada.say(&room, "Nobody will get this").await;
     wade(&home, &format!("rooms purge {room}")).await;
+    wade(&home, &format!("rooms purge --force {room}")).await;
     home.set("federation.rejoin_after_s", u16::MAX);
     restart_and_erase(&mut home, &room).await;
     home.kill();
@@ -220,6 +221,36 @@ async fn a_plain_server_that_was_away_during_a_purge_is_told_of_the_leaves() {
 
     sees_leave(&bob, &room, &ada).await;
     sees_leave(&bob, &room, &cy).await;
+}
+
+#[tokio::test]
+async fn a_purged_room_is_erased_only_once_another_server_has_our_last_message() {
+    for hub_speaks in [Speaks::Wade, Speaks::PlainMatrix] {
+        let world = World::new();
+        let (mut home, (mut hub, _gate)) = tokio::join!(world.wade(), world.gated(hub_speaks));
+        let (ada, bob) = tokio::join!(home.user("ada"), hub.user("bob"));
+        let room = bob.create_public_room().await;
+        ada.join(&room, hub.name()).await;
+        ada.state(&room).await;
+        hub.stop().await;
+        let said = ada.say(&room, "Goodbye").await;
+
+        let printed = wade(&home, &format!("rooms purge {room}")).await;
+        home.crash_and_restart().await;
+        home.kill();
+        hub.start().await;
+        home.start().await;
+
+        bob.sees(&room, &said).await;
+        assert!(printed.contains("no other server has our last message"), "{printed}");
+        ada.event(&room, &said).await.refused(404, "M_NOT_FOUND");
+        let is_delivered = async || {
+            let printed = wade(&home, &format!("rooms purge {room}")).await;
+            printed.contains("Restart the server").then_some(())
+        };
+        eventually("the delivery is saved", is_delivered).await;
+        restart_and_erase(&mut home, &room).await;
+    }
 }
 
 #[tokio::test]
