@@ -164,7 +164,9 @@ impl Appservices {
                 tracing::warn!(appservice, "it has long been gone, and its backlog is dropped");
                 batch.remove_appservice(appservice);
             }
-            (false, Some(_)) => {}
+            (false, Some(_)) => {
+                tracing::warn!(appservice, "it is not registered, and its backlog waits")
+            }
         }
     }
 

@@ -67,7 +67,7 @@ impl Store {
             Ok(rows.map(|(id, body)| SavedTransaction { id, body }).collect())
         };
         let sql = "SELECT start, finish FROM appservice_absences
-                   WHERE appservice = ?1 AND finish IS NOT NULL ORDER BY start";
+                   WHERE appservice = ?1 AND start < finish ORDER BY start";
         let absences = self.rows(sql, params![id])?.into_iter().map(|(start, end)| start..end);
         Ok(AppserviceProgress {
             absences: absences.collect(),
@@ -108,6 +108,12 @@ impl Batch {
     pub fn begin_appservice_absence(&mut self, id: &str, date: u64) {
         let sql = "INSERT INTO appservice_absences VALUES (?1, ?2, ?3, NULL)";
         self.push_at_position(sql, params![id, date]);
+    }
+
+    /// For an imported one. It is absent until it is first registered, and is owed the events of that time.
+    pub fn await_appservice(&mut self, id: &str, date: u64) {
+        let sql = "INSERT INTO appservice_absences VALUES (?1, ?2, ?3, NULL)";
+        self.push(sql, params![id, date, StreamPosition(u64::MAX)]);
     }
 
     pub fn end_appservice_absence(&mut self, id: &str) {

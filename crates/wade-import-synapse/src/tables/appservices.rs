@@ -1,5 +1,6 @@
 //! How far each application service has been sent events, so that a bridge misses none.
 
+use ruma::MilliSecondsSinceUnixEpoch;
 use wade_store::{StreamPosition, appservices::AppserviceCursor};
 
 use crate::{
@@ -22,6 +23,7 @@ pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
         let until = unsent.map_or(queued_until, |first| queued_until.min(first - 1));
         let position = StreamPosition(until.try_into().unwrap_or(0));
         batch.add_appservice(&id);
+        batch.await_appservice(&id, MilliSecondsSinceUnixEpoch::now().get().into());
         batch.advance_appservice(&id, &AppserviceCursor { position, place: None });
         Ok(())
     })

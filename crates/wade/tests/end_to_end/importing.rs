@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use wade_lab_room::{Form, Room, RoomSpec};
 
 use crate::{
+    appservices::bridge::Bridge,
     disks::complaint,
     harness::{Server, World, escape, eventually, texts},
     media::download_path,
@@ -238,6 +239,27 @@ async fn a_locked_account_is_imported_as_locked_and_keeps_its_sessions() {
         after_synapse(&world, &world.folder("synapse"), "UPDATE users SET locked = TRUE").await;
     let ada = server.client().with_token(ADAS_TOKEN);
     ada.get("/joined_rooms").await.refused(401, "M_USER_LOCKED");
+}
+
+#[tokio::test]
+async fn a_bridge_that_is_listed_only_after_the_first_start_misses_nothing() {
+    let world = World::new();
+    let known = "INSERT INTO application_services_state (as_id, state) VALUES ('irc', 'up')";
+    let mut server = after_synapse(&world, &world.folder("synapse"), known).await;
+    let (ada, bridge) =
+        (server.client().with_token(ADAS_TOKEN), Bridge::start(server.client()).await);
+    let say = async |text: &str| {
+        let path = format!("/rooms/{ROOM}/send/m.room.message/{text}");
+        ada.put(&path, json!({ "msgtype": "m.text", "body": text })).await.text("event_id")
+    };
+    say("Unlisted").await;
+
+    let file =
+        bridge.register(&world, "namespaces: { rooms: [{ regex: '.*', exclusive: false }] }");
+    server.set("appservices.registrations", [file]).crash_and_restart().await;
+
+    bridge.receives_event(&say("Listed").await).await;
+    assert_eq!(bridge.messages(), ["Unlisted", "Listed"]);
 }
 
 #[tokio::test]
