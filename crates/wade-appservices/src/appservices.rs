@@ -20,12 +20,12 @@ use wade_store::{Batch, Store, accounts::Account};
 
 use crate::{
     Appservice, Registration, RegistrationError,
-    feed::{Feed, Sources},
+    feed::{Feed, Sources, redact_backlogs},
     registration::TokenDigest,
 };
 
 /// How long the backlog of a service that is not registered is kept. Its saved transactions have the
-/// text of messages, which no redaction or expiry reaches while nothing is sent.
+/// text of messages, which no expiry reaches.
 const KEPT_FOR: Duration = Duration::from_hours(30 * 24);
 
 /// Cheap to clone.
@@ -174,6 +174,12 @@ impl Appservices {
     pub fn start_feeds(&self, sources: &Sources) {
         self.feeds.lock().sources = Some(sources.clone());
         self.start_missing_feeds();
+    }
+
+    /// Takes what has been redacted out of every saved transaction. The feeds must have been started.
+    pub async fn redact_backlogs(&self) -> wade_rooms::Result<()> {
+        let Some(sources) = self.feeds.lock().sources.clone() else { return Ok(()) };
+        self.store.read(move |store| redact_backlogs(store, &sources)).await
     }
 
     fn start_missing_feeds(&self) {

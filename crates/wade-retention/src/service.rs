@@ -4,6 +4,7 @@ use std::{collections::HashMap, time::Duration};
 
 use ruma::OwnedUserId;
 use tokio::time::{self, Instant};
+use wade_appservices::Appservices;
 use wade_delivery::outbound::Delivery;
 use wade_limits::media::FILE_OVERHEAD;
 use wade_media::Media;
@@ -28,11 +29,13 @@ pub struct Parts {
     pub rooms: Rooms,
     pub media: Media,
     pub delivery: Delivery,
+    /// Their feeds must have been started.
+    pub appservices: Appservices,
 }
 
 pub async fn start(
     policy: Policy,
-    Parts { store, rooms, media, delivery }: Parts,
+    Parts { store, rooms, media, delivery, appservices }: Parts,
 ) -> Result<Clock> {
     if policy.budget.is_some() && media.settings().total_quota_bytes.is_none() {
         tracing::warn!("without `media.total_quota_mib`, uploads come on top of the disk budget");
@@ -46,6 +49,7 @@ pub async fn start(
         store,
         rooms,
         media,
+        appservices,
         sweeper,
         noted,
         warned,
@@ -61,6 +65,7 @@ struct Service {
     store: Store,
     rooms: Rooms,
     media: Media,
+    appservices: Appservices,
     sweeper: Sweeper,
     /// The position of the last note of the time.
     noted: Option<StreamPosition>,
@@ -133,6 +138,10 @@ impl Service {
         let cutoff = self.clock.cutoff(self.policy.redacted_for).await?;
         let Some(Cutoff { position, .. }) = cutoff else { return Ok(false) };
         let due = self.store.read(move |store| store.rooms_with_erasures(position)).await?;
+        // First, since nothing is due any more once the rooms have erased it.
+        if !due.is_empty() {
+            self.appservices.redact_backlogs().await?;
+        }
         for room in due.iter().filter_map(|&number| self.rooms.numbered(number)) {
             room.erase_redacted(position).await?;
         }

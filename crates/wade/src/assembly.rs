@@ -93,12 +93,6 @@ pub(crate) async fn assemble(mut settings: Settings, home: &Home) -> Result<Asse
 
     owed_redactions::start(store, &rooms)?;
 
-    let (media, delivery) = (features.media.clone(), federation.delivery());
-    let kept =
-        wade_retention::Parts { store: store.clone(), rooms: rooms.clone(), media, delivery };
-    let clock = wade_retention::start(settings.retention, kept).await;
-    let clock = clock.with_context(|| storage.cannot_use())?;
-
     let activity = Activity::default();
     let monitor = Arc::new(Monitor {
         server_name: identity.server_name.clone(),
@@ -156,6 +150,15 @@ pub(crate) async fn assemble(mut settings: Settings, home: &Home) -> Result<Asse
         features,
         web,
     );
+    let kept = wade_retention::Parts {
+        store: store.clone(),
+        rooms: rooms.clone(),
+        media: media.clone(),
+        delivery: federation.delivery(),
+        appservices: appservices.clone(),
+    };
+    let clock = wade_retention::start(settings.retention, kept).await;
+    let clock = clock.with_context(|| storage.cannot_use())?;
     let reloadable = Reloadable {
         at_start: settings.written,
         appservices,

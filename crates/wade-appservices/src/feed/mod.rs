@@ -35,6 +35,7 @@ use wade_store::{
 };
 use wade_tasks::Backoff;
 
+pub(crate) use self::revision::redact_backlogs;
 use self::{reader::Reader, transaction::Step};
 use crate::{
     Appservice,
@@ -364,7 +365,8 @@ impl Feed {
     async fn offer(&self, transaction: &mut SavedTransaction) -> Result<Result<(), Failure>> {
         let (appservice, sources) = (self.appservice.clone(), self.sources.clone());
         let body = transaction.body.clone();
-        let revised = self.store.read(move |_| revision::revised(&appservice, &sources, &body));
+        let revised =
+            self.store.read(move |_| revision::revised(Some(&appservice), &sources, &body));
         if let Some(body) = revised.await? {
             transaction.body = body;
             let mut batch = Batch::default();

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use wade_graph::Event;
 use wade_rooms::{Result, View};
-use wade_store::Error;
+use wade_store::{Batch, Error, Store};
 
 use super::{
     Sources,
@@ -19,9 +19,9 @@ use super::{
 };
 use crate::Appservice;
 
-/// `None` if `body` is right as it is.
+/// `None` if `body` is right as it is. Without the service's registration, only redactions count.
 pub(super) fn revised(
-    appservice: &Appservice,
+    appservice: Option<&Appservice>,
     sources: &Sources,
     body: &str,
 ) -> Result<Option<String>> {
@@ -30,7 +30,7 @@ pub(super) fn revised(
     for list in ["events", "de.sorunome.msc2409.to_device"] {
         let Some(mut items) = field::<Vec<Fields>>(&body, list) else { continue };
         let count = items.len();
-        items.retain(|item| !is_denied(appservice, sources, item));
+        items.retain(|item| appservice.is_none_or(|it| !is_denied(it, sources, item)));
         has_changed |= items.len() < count;
         for item in &mut items {
             let room = field::<OwnedRoomId>(item, "room_id");
@@ -41,6 +41,23 @@ pub(super) fn revised(
         body.insert(list.to_owned(), raw(&items));
     }
     Ok(has_changed.then(|| raw(&body).to_string()))
+}
+
+/// A feed revises only the transaction that it is about to send, and a service that is not registered has no feed.
+pub(crate) fn redact_backlogs(store: &Store, sources: &Sources) -> Result<()> {
+    for (id, _) in store.appservices()? {
+        let (saved, mut batch) = (store.appservice_progress(&id)?, Batch::default());
+        for mut transaction in saved.unacknowledged.into_iter().chain(saved.put_aside) {
+            if let Some(body) = revised(None, sources, &transaction.body)? {
+                transaction.body = body;
+                batch.amend_appservice_transaction(&id, &transaction);
+            }
+        }
+        if !batch.is_empty() {
+            store.commit_blocking(batch)?;
+        }
+    }
+    Ok(())
 }
 
 fn is_denied(appservice: &Appservice, sources: &Sources, item: &Fields) -> bool {

@@ -9,6 +9,7 @@ use crate::{
     disks::{copy_disk, put_data_back},
     harness::{Puppet, escape, eventually},
     joining::{Pen, pdu, push},
+    retention::forgets,
 };
 
 async fn ping(scene: &Scene) {
@@ -201,6 +202,21 @@ async fn a_start_without_its_file_costs_it_only_what_was_said_in_that_run() {
     scene.bridge.receives_event(&scene.ada.say(&room, "After").await).await;
     let owed = ["Before", "In a transaction", "Behind it", "Between", "Between again", "After"];
     assert_eq!(scene.bridge.messages(), owed);
+}
+
+#[tokio::test]
+async fn redacted_text_leaves_the_backlog_of_a_bridge_that_has_been_removed() {
+    let mut scene = Scene::new("").await;
+    let (room, _) = scene.bridged_room().await;
+    scene.bridge.set_unparsable(Some("zq-secret"));
+    let secret = scene.ada.say(&room, "zq-secret").await;
+    has_refused(&scene, 1).await;
+    scene.server.unset("appservices.registrations").set("retention.redacted_for", "1s");
+    scene.server.crash_and_restart().await;
+
+    scene.ada.put(&format!("/rooms/{room}/redact/{}/1", escape(&secret)), json!({})).await.ok();
+
+    forgets(&scene.server, "zq-secret").await;
 }
 
 #[tokio::test]
