@@ -33,7 +33,7 @@ pub(super) fn add_messages(
     let (since, until, mut found) = (changes.since.position, &mut changes.until.position, vec![]);
     for (user, device) in &changes.devices {
         let (messages, next) =
-            store.to_device(user, device, since.into(), MESSAGES_PER_STEP as u32)?;
+            store.to_device_as_it_came(user, device, since, MESSAGES_PER_STEP as u32)?;
         if let Some(last) = messages.last().filter(|_| next.is_some()) {
             *until = last.position.min(*until);
         }

@@ -64,6 +64,27 @@ impl Inboxes {
 /// Some messages, and the number and position of the first that is not among them.
 type Page = (Vec<ToDevice>, Option<(u64, StreamPosition)>);
 
+/// One statement reads a whole page, since another sync may be removing messages meanwhile.
+macro_rules! page_by {
+    ($position:literal) => {
+        concat!("SELECT number, position,
+                       CASE WHEN earlier_bytes < ?5 THEN COALESCE(
+                           (SELECT json FROM to_device_bodies b WHERE user_id = ?1 AND b.body = page.body),
+                           (SELECT json FROM to_device m
+                               WHERE user_id = ?1 AND device_id = ?2 AND m.number = page.number)) END
+                   FROM (SELECT number, position, body,
+                           CAST(SUM(size) OVER (ORDER BY number) AS BIGINT) - size AS earlier_bytes
+                       FROM (SELECT number, ", $position, " AS position, body,
+                               CASE WHEN body IS NULL THEN LENGTH(json) ELSE total END AS size
+                           FROM to_device WHERE user_id = ?1 AND device_id = ?2
+                           AND number >= (SELECT number FROM to_device
+                               WHERE user_id = ?1 AND device_id = ?2 AND (", $position, " > ?3 OR number >= ?6)
+                               ORDER BY number LIMIT 1)
+                           ORDER BY number LIMIT ?4) AS oldest) AS page
+                   ORDER BY number")
+    };
+}
+
 impl Store {
     /// The position of the oldest message that waits for a device.
     pub fn oldest_to_device(
@@ -113,26 +134,33 @@ impl Store {
         &self,
         user: &UserId,
         device: &DeviceId,
+        received: Received,
+        limit: u32,
+        bytes: u64,
+    ) -> Result<Page> {
+        self.to_device_page(page_by!("position"), (user, device), received, limit, bytes)
+    }
+
+    /// The oldest messages that came after `since`, at the positions which they had before any was postponed.
+    pub fn to_device_as_it_came(
+        &self,
+        user: &UserId,
+        device: &DeviceId,
+        since: StreamPosition,
+        limit: u32,
+    ) -> Result<Page> {
+        let sql = page_by!("COALESCE(first_position, position)");
+        self.to_device_page(sql, (user, device), since.into(), limit, PAGE_BYTES)
+    }
+
+    fn to_device_page(
+        &self,
+        sql: &'static str,
+        (user, device): (&UserId, &DeviceId),
         Received { until: since, unsent_from, .. }: Received,
         limit: u32,
         bytes: u64,
     ) -> Result<Page> {
-        // One statement reads it all, since another sync may be removing messages meanwhile.
-        let sql = "SELECT number, position,
-                       CASE WHEN earlier_bytes < ?5 THEN COALESCE(
-                           (SELECT json FROM to_device_bodies b WHERE user_id = ?1 AND b.body = page.body),
-                           (SELECT json FROM to_device m
-                               WHERE user_id = ?1 AND device_id = ?2 AND m.number = page.number)) END
-                   FROM (SELECT number, position, body,
-                           CAST(SUM(size) OVER (ORDER BY number) AS BIGINT) - size AS earlier_bytes
-                       FROM (SELECT number, position, body,
-                               CASE WHEN body IS NULL THEN LENGTH(json) ELSE total END AS size
-                           FROM to_device WHERE user_id = ?1 AND device_id = ?2
-                           AND number >= (SELECT number FROM to_device
-                               WHERE user_id = ?1 AND device_id = ?2 AND (position > ?3 OR number >= ?6)
-                               ORDER BY number LIMIT 1)
-                           ORDER BY number LIMIT ?4) AS oldest) AS page
-                   ORDER BY number";
         let rows: Vec<(u64, StreamPosition, Option<String>)> =
             self.rows(sql, params![user, device, since, limit + 1, bytes, unsent_from])?;
         let (mut page, mut position) = (Vec::new(), since);
@@ -183,7 +211,7 @@ impl Batch {
                 1 + COALESCE((SELECT MAX(number) FROM to_device
                     WHERE user_id = column1 AND device_id = column2), 0),
                 column3, CAST(column4 AS INTEGER), column5, CAST(column7 AS INTEGER),
-                CASE WHEN LENGTH(column6) > 0 THEN CAST(column6 AS BLOB) END
+                CASE WHEN LENGTH(column6) > 0 THEN CAST(column6 AS BLOB) END, NULL
              FROM (VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)) AS added
              WHERE (SELECT 1 FROM devices WHERE user_id = column1 AND device_id = column2) = 1",
             rows.into_values().collect(),
@@ -203,7 +231,7 @@ impl Batch {
             "INSERT INTO to_device SELECT user_id, device_id,
                 COALESCE((SELECT MAX(number) + 1 FROM to_device
                     WHERE user_id = ?1 AND device_id = ?2 AND number >= ?6), ?6),
-                ?3, ?4, ?5, ?7, NULL
+                ?3, ?4, ?5, ?7, NULL, NULL
              FROM devices WHERE user_id = ?1 AND device_id = ?2",
             params![user, device, IMPORTED, json.len() as u64, json, number],
         );
@@ -223,7 +251,8 @@ impl Batch {
     pub fn postpone_to_device(&mut self, user: &UserId, device: &DeviceId, number: u64) {
         self.touch((user, device), Kind::ToDevice);
         self.push_at_position(
-            "UPDATE to_device SET position = ?4 WHERE user_id = ?1 AND device_id = ?2 AND number = ?3",
+            "UPDATE to_device SET first_position = COALESCE(first_position, position), position = ?4
+             WHERE user_id = ?1 AND device_id = ?2 AND number = ?3",
             params![user, device, number],
         );
     }

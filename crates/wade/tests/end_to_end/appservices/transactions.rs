@@ -312,6 +312,27 @@ async fn an_encrypted_bridge_is_sent_its_devices_messages_and_news_of_keys() {
 }
 
 #[tokio::test]
+async fn a_bridge_is_sent_a_devices_messages_once_though_the_device_syncs_them_a_page_at_a_time() {
+    let scene = Scene::new("receive_ephemeral: true").await;
+    let (ghost, list) = (scene.ghost("irc_gus").await, "de.sorunome.msc2409.to_device");
+    assert_eq!(scene.bot.put(&acting_as(&ghost, "/devices/A"), json!({})).await.status, 201);
+    let send_and_receive = async |numbers: std::ops::Range<u32>| {
+        for number in numbers.clone() {
+            let body = json!({ "messages": { &ghost: { "A": { "number": number } } } });
+            scene.ada.put(&format!("/sendToDevice/m.test/{number}"), body).await.ok();
+        }
+        scene.bridge.receives(list, |it| it["content"]["number"] == numbers.end - 1).await;
+    };
+    send_and_receive(0..110).await;
+
+    let sync = scene.bot.get(&format!("{}&device_id=A", acting_as(&ghost, "/sync"))).await.ok();
+
+    assert_eq!(sync["to_device"]["events"].as_array().unwrap().len(), 100);
+    send_and_receive(110..111).await;
+    assert_eq!(scene.bridge.count(list), 111);
+}
+
+#[tokio::test]
 async fn a_backlog_of_large_messages_for_a_bridge_comes_whole_though_it_takes_several_steps() {
     let scene = Scene::new("receive_ephemeral: true\norg.matrix.msc3202: true").await;
     let (_, ghost) = scene.bridged_room().await;
