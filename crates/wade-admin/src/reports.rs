@@ -90,13 +90,20 @@ async fn list(
 }
 
 async fn describe(rooms: &Rooms, (id, report): (u64, Report)) -> Result<Value> {
-    let Report { reporter, subject: Reported { room_id, event_id, user_id }, reason, time } =
-        report;
-    let (mut event, mut details) = (None, None);
+    let Report {
+        reporter,
+        subject: Reported { room_id, event_id, user_id, edit_id },
+        reason,
+        time,
+    } = report;
+    let (mut event, mut edit, mut details) = (None, None, None);
     if let Some((room, id)) = room_id.as_ref().and_then(|id| rooms.get(id)).zip(event_id.clone()) {
         details = room.read(Details::of).await?;
         // As it was sent, until it is erased. Or its author could blank the report with a redaction.
         event = room.read(move |view| view.find(&id)).await?;
+        if let Some(id) = edit_id {
+            edit = room.read(move |view| view.find(&id)).await?;
+        }
     }
     Ok(json!({
         "id": id,
@@ -110,5 +117,6 @@ async fn describe(rooms: &Rooms, (id, report): (u64, Report)) -> Result<Value> {
         "sender": user_id,
         "target_user_id": user_id,
         "event_json": event.map(|event| event.to_object()),
+        "org.riverbendcommons.edit_json": edit.map(|edit| edit.to_object()),
     }))
 }

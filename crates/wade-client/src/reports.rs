@@ -10,9 +10,9 @@ use ruma::{
 use wade_directory::{Asker, Directory};
 use wade_graph::EventHash;
 use wade_http::{MatrixError, Result};
-use wade_index::Reader;
+use wade_index::{Indexer, Reader, relations::latest_edit};
 use wade_limits::users::{REPORT_REASON_BYTES, REPORTS};
-use wade_rooms::Rooms;
+use wade_rooms::{Rooms, View};
 use wade_store::{
     Batch, Store,
     reports::{Report, Reported},
@@ -21,7 +21,7 @@ use wade_store::{
 use crate::{reading::Viewer, session::Session};
 
 pub(crate) async fn event(
-    (store, rooms): (Store, Rooms),
+    (store, rooms, indexer): (Store, Rooms, Indexer),
     session: Session,
     event::Request { room_id, event_id, reason, .. }: event::Request,
 ) -> Result<event::Response> {
@@ -29,11 +29,16 @@ pub(crate) async fn event(
     rooms.check_not_lost(&room_id, Some(&session.user_id))?;
     let (room, hash) = rooms.get(&room_id).zip(EventHash::of(&event_id)).ok_or_else(unknown)?;
     let reporter = session.clone();
-    // People often ignore a sender first, and report them afterwards.
-    let entry = room.read(move |view| Viewer::new(view, reporter)?.ignoring_nobody().find(hash));
-    let sender = entry.await?.ok_or_else(unknown)?.event.sender().to_owned();
-    let subject =
-        Reported { room_id: Some(room_id), event_id: Some(event_id), user_id: Some(sender) };
+    indexer.catch_up(&room).await;
+    let find = move |view: &View| -> Result<_> {
+        // People often ignore a sender first, and report them afterwards.
+        let viewer = Viewer::new(view, reporter)?.ignoring_nobody();
+        let event = viewer.find(hash)?.ok_or_else(unknown)?.event;
+        let edit = latest_edit(&viewer, &event)?;
+        Ok((Some(event.sender().to_owned()), edit.map(|it| it.id().to_owned())))
+    };
+    let (user_id, edit_id) = room.read(find).await?;
+    let subject = Reported { room_id: Some(room_id), event_id: Some(event_id), user_id, edit_id };
     save(&store, session, subject, reason.unwrap_or_default()).await?;
     Ok(event::Response::new())
 }

@@ -10,6 +10,8 @@ pub struct Reported {
     pub room_id: Option<OwnedRoomId>,
     pub event_id: Option<OwnedEventId>,
     pub user_id: Option<OwnedUserId>,
+    /// The edit that the reporter was shown in place of the event.
+    pub edit_id: Option<OwnedEventId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,14 +26,15 @@ pub struct Report {
 impl Store {
     /// Each with its ID, the newest first.
     pub fn reports(&self) -> Result<Vec<(u64, Report)>> {
-        let sql = "SELECT id, reporter, room_id, event_id, user_id, reason, time FROM reports
-                   ORDER BY id DESC";
-        type Row = (u64, OwnedUserId, String, String, String, String, u64);
-        let report = |(id, reporter, room, event, user, reason, time): Row| {
+        let sql = "SELECT id, reporter, room_id, event_id, user_id, reason, time, edit_id
+                   FROM reports ORDER BY id DESC";
+        type Row = (u64, OwnedUserId, String, String, String, String, u64, Option<OwnedEventId>);
+        let report = |(id, reporter, room, event, user, reason, time, edit_id): Row| {
             let subject = Reported {
                 room_id: room.try_into().ok(),
                 event_id: event.try_into().ok(),
                 user_id: user.try_into().ok(),
+                edit_id,
             };
             (id, Report { reporter, subject, reason, time })
         };
@@ -47,15 +50,16 @@ impl Store {
 impl Batch {
     /// It replaces the same user's earlier report of the same thing.
     pub fn add_report(&mut self, Report { reporter, subject, reason, time }: Report) {
-        let Reported { room_id, event_id, user_id } = subject;
+        let Reported { room_id, event_id, user_id, edit_id } = subject;
         let ids =
             [room_id.map(String::from), event_id.map(String::from), user_id.map(String::from)];
         let [room, event, user] = ids.map(Option::unwrap_or_default);
         self.push_at_position(
-            "INSERT INTO reports VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)
+            "INSERT INTO reports VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?8, ?7)
              ON CONFLICT (reporter, room_id, event_id, user_id)
-             DO UPDATE SET reason = excluded.reason, time = excluded.time",
-            params![reporter, room, event, user, reason, time],
+             DO UPDATE SET reason = excluded.reason, time = excluded.time,
+                edit_id = COALESCE(excluded.edit_id, reports.edit_id)",
+            params![reporter, room, event, user, reason, time, edit_id.map(String::from)],
         );
     }
 

@@ -68,7 +68,7 @@ fn references(reader: &impl Reader, event: &Event) -> Result<Vec<OwnedEventId>> 
 
 /// The valid replacement with the latest timestamp, and of those the one with the greatest ID
 /// ("Server-side aggregation of `m.replace` relationships").
-fn latest_edit(reader: &impl Reader, original: &Arc<Event>) -> Result<Option<Arc<Event>>> {
+pub fn latest_edit(reader: &impl Reader, original: &Arc<Event>) -> Result<Option<Arc<Event>>> {
     let view = reader.view();
     let is_edit = Relation::of(original).is_some_and(|relation| relation.rel_type == REPLACE);
     if is_edit || original.state_key().is_some() || is_redacted(view, original)? {

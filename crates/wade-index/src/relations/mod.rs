@@ -13,7 +13,7 @@ use wade_rooms::{HistoryIndex, LogEntry, LogIndex, Result};
 use wade_store::log_index::Span;
 
 pub use self::{
-    bundle::Bundle,
+    bundle::{Bundle, latest_edit},
     children::{Children, RECURSION_DEPTH},
     threads::{Thread, threads, unfetched_roots},
 };

@@ -105,6 +105,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("uncovered_invites.sql"),
     include_str!("block_kinds.sql"),
     include_str!("postponed_to_device.sql"),
+    include_str!("reported_edits.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

@@ -47,6 +47,7 @@ fn print(report: &Value) {
         ("room", &report["room_id"]),
         ("event", &report["event_id"]),
         ("content", &report["event_json"]["content"]),
+        ("edit", &report["org.riverbendcommons.edit_json"]["content"]),
     ];
     for (name, value) in fields.into_iter().filter(|(_, value)| !value.is_null()) {
         println!("  {name:8} {}", text(value));

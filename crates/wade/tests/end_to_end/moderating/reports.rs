@@ -41,6 +41,29 @@ async fn an_author_cannot_blank_a_report_by_redacting_the_message() {
 }
 
 #[tokio::test]
+async fn a_report_shows_the_edit_that_was_reported_whatever_its_author_does_next() {
+    let home = World::new().wade().await;
+    let (ada, eve) = tokio::join!(home.user("ada"), home.user("eve"));
+    let room = ada.create_public_room().await;
+    eve.join(&room, home.name()).await;
+    let praise = eve.say(&room, "Nice work").await;
+    let edit = async |text: &str| {
+        let relation = json!({ "rel_type": "m.replace", "event_id": praise });
+        let content =
+            json!({ "body": "*", "m.new_content": { "body": text }, "m.relates_to": relation });
+        eve.send(&room, "m.room.message", content).await
+    };
+    let abuse = edit("You fool").await;
+    ada.post(&format!("/rooms/{room}/report/{praise}"), json!({ "reason": "Rude" })).await.ok();
+
+    edit("Very nice work").await;
+    eve.put(&format!("/rooms/{room}/redact/{abuse}/1"), json!({})).await.ok();
+
+    let list = wade(&home, "reports list").await;
+    assert!(list.contains("Nice work") && list.contains("You fool"), "{list}");
+}
+
+#[tokio::test]
 async fn reports_of_users_are_listed_apart_filtered_and_dismissed_as_ketesa_does_it() {
     const PATH: &str = "/_synapse/admin/v1/user_reports";
     let server = World::new().wade().await;
