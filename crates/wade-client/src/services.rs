@@ -237,7 +237,7 @@ impl Services {
         Self {
             scheduler: Scheduler::start(
                 store.clone(),
-                rooms.clone(),
+                (rooms.clone(), indexer.clone()),
                 accounts.clone(),
                 limiters.clone(),
                 notices.clone(),

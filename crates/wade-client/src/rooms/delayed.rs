@@ -134,6 +134,7 @@ async fn add(
         outcome: None,
     };
     check(&rooms, &event).await?;
+    scheduler.check_relation(&find(&rooms, &event.room_id).await?, &event).await?;
     Ok(Json(json!({ "delay_id": scheduler.add(event, &session).await? })))
 }
 

@@ -2,7 +2,7 @@
 
 use futures_util::future::join_all;
 use ruma::{
-    CanonicalJsonValue, OwnedEventId, OwnedRoomId, UInt,
+    CanonicalJsonValue, OwnedEventId, OwnedRoomId, OwnedUserId, UInt, UserId,
     api::{
         Direction,
         client::{
@@ -24,7 +24,7 @@ use wade_index::{
     Indexer, Reader,
     relations::{self, ANNOTATION, Children, RECURSION_DEPTH, Relation, THREAD, Thread},
 };
-use wade_rooms::{ClientTransaction, HistoryIndex, LogIndex, Order, Room, Rooms, View};
+use wade_rooms::{ClientTransaction, HistoryIndex, LogEntry, LogIndex, Order, Room, Rooms, View};
 use wade_store::{Moment, Store, log_index::Span};
 
 use super::{StateWait, excerpts, no_such_event, not_in_room, page_size};
@@ -240,12 +240,39 @@ async fn fetch_roots(
     Ok(roots.get(limit).map(|&(reply, _)| reply))
 }
 
+/// The sender of a new event, who has no session if that was delayed.
+struct Sender<'a> {
+    view: &'a View,
+    user: OwnedUserId,
+}
+
+impl Reader for Sender<'_> {
+    fn view(&self) -> &View {
+        self.view
+    }
+
+    fn user(&self) -> &UserId {
+        &self.user
+    }
+
+    fn ignores(&self, _: &UserId) -> bool {
+        false
+    }
+
+    fn log_end(&self) -> wade_rooms::Result<LogIndex> {
+        self.view.joined_until(&self.user)
+    }
+
+    fn may_see(&self, entry: &LogEntry) -> wade_rooms::Result<bool> {
+        self.view.user_may_see(&self.user, self.log_end()?, entry)
+    }
+}
+
 /// Refuses a reaction that the user has made already, and a thread on an event that has a relation.
 /// A request that is only repeated passes, and gets the event that it made the first time.
 pub(super) async fn check_new(
     indexer: &Indexer,
     room: &Room,
-    session: Session,
     draft: &Draft,
     transaction: &ClientTransaction,
 ) -> Result<()> {
@@ -255,8 +282,9 @@ pub(super) async fn check_new(
     if relation.rel_type == ANNOTATION {
         indexer.catch_up(room).await;
     }
+    let user = draft.sender.clone();
     room.read(move |view| {
-        let viewer = Viewer::new(view, session)?;
+        let viewer = Sender { view, user };
         if relation.rel_type == THREAD
             && viewer.find(relation.parent)?.is_some_and(|root| Relation::of(&root.event).is_some())
         {

@@ -15,8 +15,9 @@ use wade_accounts::Accounts;
 use wade_federation::Remote;
 use wade_graph::{Draft, Membership};
 use wade_http::{MatrixError, Result};
+use wade_index::Indexer;
 use wade_limits::users::{FINALISED_EVENTS, SCHEDULED_EVENTS};
-use wade_rooms::{ClientTransaction, Rooms};
+use wade_rooms::{ClientTransaction, Room, Rooms};
 use wade_store::{
     Batch, Store,
     delayed_events::{DelayedEvent, Scheduled},
@@ -26,6 +27,7 @@ use wade_tasks::{Turns, spawn_service};
 use super::{
     Notices, StateWait, content_from, find,
     lost_sends::{self, LostSend},
+    relations,
     send::{send, sent_under},
 };
 use crate::{rate_limit::Limiters, reading::DELAYED_SCOPE, session::Session, suspension};
@@ -47,6 +49,7 @@ pub(super) enum Action {
 #[derive(Clone)]
 pub(crate) struct Scheduler {
     accounts: Accounts,
+    indexer: Indexer,
     limiters: Arc<Limiters>,
     notices: Notices,
     remote: Remote,
@@ -76,7 +79,7 @@ pub(super) fn draft_of(event: &DelayedEvent) -> Result<Draft> {
 impl Scheduler {
     pub(crate) fn start(
         store: Store,
-        rooms: Rooms,
+        (rooms, indexer): (Rooms, Indexer),
         accounts: Accounts,
         limiters: Arc<Limiters>,
         notices: Notices,
@@ -84,8 +87,18 @@ impl Scheduler {
         state_wait: StateWait,
     ) -> Self {
         let (turns, added) = (Turns::new(1).into(), Arc::default());
-        let scheduler =
-            Self { accounts, limiters, notices, remote, rooms, state_wait, store, turns, added };
+        let scheduler = Self {
+            accounts,
+            indexer,
+            limiters,
+            notices,
+            remote,
+            rooms,
+            state_wait,
+            store,
+            turns,
+            added,
+        };
         spawn_service("delayed events", scheduler.clone().run());
         scheduler
     }
@@ -253,7 +266,16 @@ impl Scheduler {
         if draft.stated_membership() == Some(Membership::Leave) {
             self.notices.check_may_leave(&event.sender, room.id()).await?;
         }
+        self.check_relation(&room, event).await?;
         send((self.state_wait, &self.remote), &room, draft, transaction_of(event), false).await
+    }
+
+    /// As for a message that is sent at once.
+    pub(super) async fn check_relation(&self, room: &Room, event: &DelayedEvent) -> Result<()> {
+        if event.state_key.is_some() {
+            return Ok(());
+        }
+        relations::check_new(&self.indexer, room, &draft_of(event)?, &transaction_of(event)).await
     }
 
     async fn sent_as(&self, event: &DelayedEvent) -> Result<Option<OwnedEventId>> {

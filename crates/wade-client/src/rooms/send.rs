@@ -47,9 +47,8 @@ pub(super) async fn send_message(
     let room =
         state_wait.find_for_sender((&rooms, &remote), &request.room_id, &draft.sender).await?;
     let room = room.dated(date(&session, request.timestamp)?);
-    let is_suspended = session.is_suspended;
-    relations::check_new(&indexer, &room, session, &draft, &transaction).await?;
-    let sent = send((state_wait, &remote), &room, draft, transaction, is_suspended);
+    relations::check_new(&indexer, &room, &draft, &transaction).await?;
+    let sent = send((state_wait, &remote), &room, draft, transaction, session.is_suspended);
     Ok(send_message::Response::new(sent.await?))
 }
 

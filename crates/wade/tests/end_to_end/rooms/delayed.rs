@@ -213,3 +213,23 @@ async fn a_suspended_user_cancels_a_delayed_event_in_every_form_and_sends_none()
     }
     assert_eq!(ada.get(unstable).await.ok()["delayed_events"], json!([]));
 }
+
+#[tokio::test]
+async fn a_delayed_event_makes_no_second_reaction_and_no_thread_in_a_thread() {
+    let (_server, ada, _, room) = scene().await;
+    let root = ada.say(&room, "Vote here").await;
+    let related = |rel_type: &str, to: &str| json!({ "m.relates_to": { "rel_type": rel_type, "event_id": to, "key": "+1" } });
+    let schedule = async |transaction: u8, content: Value| {
+        let path = format!("/rooms/{room}/delayed_event/m.reaction/{transaction}");
+        ada.put(&path, json!({ "delay_ms": HOUR, "content": content })).await
+    };
+    let reply = ada.send(&room, "m.room.message", related("m.thread", &root)).await;
+    schedule(1, related("m.thread", &reply)).await.refused(400, "M_UNKNOWN");
+    let first = schedule(2, related("m.annotation", &root)).await.text("delay_id");
+    let second = schedule(3, related("m.annotation", &root)).await.text("delay_id");
+
+    act(&ada, &first, "send").await.ok();
+
+    act(&ada, &second, "send").await.refused(400, "M_DUPLICATE_ANNOTATION");
+    schedule(4, related("m.annotation", &root)).await.refused(400, "M_DUPLICATE_ANNOTATION");
+}
