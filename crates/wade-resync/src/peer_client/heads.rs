@@ -6,7 +6,11 @@ use http::StatusCode;
 use rand::seq::{IteratorRandom, SliceRandom};
 use ruma::{
     OwnedEventId, OwnedUserId, ServerName,
-    api::federation::membership::prepare_join_event::v1 as make_join,
+    api::federation::{
+        authorization::get_event_authorization::v1 as event_auth,
+        membership::prepare_join_event::v1 as make_join,
+    },
+    events::StateEventType,
 };
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -49,7 +53,7 @@ impl PeerClient {
             self.send_within(request, TEMPLATE_LIMITS).await?
         } else {
             heads::Response {
-                heads: self.parents_of_a_join(us).await?,
+                heads: self.heads_of_a_plain_server(us).await?,
                 tips: Vec::new(),
                 is_out: false,
                 is_caller_out: false,
@@ -59,6 +63,26 @@ impl PeerClient {
         answer.heads.truncate(MAX_HEADS);
         answer.tips.truncate(MAX_HEADS);
         Ok(answer)
+    }
+
+    /// Synapse denies that it has a room for as long as its state there is partial. A room that has
+    /// lost events must not take that for the truth, so it asks a question to which Synapse admits it.
+    async fn heads_of_a_plain_server(&self, us: &ServerName) -> Result<Vec<OwnedEventId>> {
+        let heads = self.parents_of_a_join(us).await;
+        let is_denied = heads.as_ref().is_err_and(|it| it.denial() == Some(StatusCode::NOT_FOUND));
+        if !is_denied || self.room.status().catching_up.is_none() {
+            return heads;
+        }
+        let create = |view: &View| view.status().state.event(view, StateEventType::RoomCreate);
+        let Some(create) = self.room.read(create).await? else { return heads };
+        let request = event_auth::Request::new(self.room.id().to_owned(), create.id().to_owned());
+        match self.send_within(request, TEMPLATE_LIMITS).await {
+            Err(it) if it.status() == Some(StatusCode::FORBIDDEN) && it.denial().is_none() => {
+                Err(it)
+            }
+            // Its state may have turned full in between.
+            _ => self.parents_of_a_join(us).await,
+        }
     }
 
     /// The server refuses a member whose removal it holds, and that may be just what we lack. So a few

@@ -2,6 +2,10 @@
 
 use std::{
     fs,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -139,6 +143,34 @@ async fn a_restored_room_whose_only_peer_has_lost_it_waits_like_one_without_othe
         let say = async || (scene.bob.try_say(&scene.room, "Hi").await.status == 200).then_some(());
         eventually("Bob may speak", say).await;
     }
+}
+
+#[tokio::test]
+async fn a_restored_room_waits_for_a_synapse_that_denies_the_room_while_its_state_is_partial() {
+    const PARTIAL: &str = r#"{"errcode":"ORG.MATRIX.MSC3895_UNABLE_DUE_TO_PARTIAL_STATE"}"#;
+    let mut scene = Scene::new(Speaks::PlainMatrix).await;
+    scene.restore().await;
+    scene.home.kill();
+    let asked = Arc::new(AtomicUsize::new(0));
+    let counter = asked.clone();
+    scene.gate.release();
+    scene.gate.answer_some(move |request| {
+        if request.contains("/make_join/") {
+            counter.fetch_add(1, Ordering::Relaxed);
+            return Some((404, r#"{"errcode":"M_NOT_FOUND"}"#));
+        }
+        request.contains("/federation/").then_some((403, PARTIAL))
+    });
+
+    scene.home.set("federation.restored_wait_s", 0).start().await;
+
+    let is_asked_again = async || {
+        scene.is_refused().await;
+        (asked.load(Ordering::Relaxed) >= 6).then_some(())
+    };
+    eventually("the hub is asked again and again", is_asked_again).await;
+    scene.gate.answer_some(|_| None);
+    scene.goes_on_in_order().await;
 }
 
 #[tokio::test]
