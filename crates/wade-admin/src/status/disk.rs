@@ -6,6 +6,7 @@ use ruma::OwnedRoomId;
 use serde::Serialize;
 use wade_http::{Incoming, Json, MatrixError, Result};
 use wade_rooms::Room;
+use wade_store::Store;
 
 use super::{Monitor, rooms};
 use crate::admin::Admin;
@@ -18,6 +19,8 @@ pub(crate) struct Disk {
     free_bytes: u64,
     /// Like each room's, this is an estimate.
     all_rooms_bytes: u64,
+    /// Uploads, other servers' files and thumbnails. They may be on another file system.
+    media_bytes: u64,
     largest_rooms: Vec<RoomOnDisk>,
 }
 
@@ -37,6 +40,7 @@ pub(crate) async fn disk(monitor: Arc<Monitor>, _: Admin, _: Incoming) -> Result
     Ok(Json(Disk {
         free_bytes: free_bytes(&monitor.data_dir).map_err(MatrixError::internal)?,
         all_rooms_bytes: rooms.iter().map(|room| room.bytes).sum(),
+        media_bytes: monitor.store.read(Store::media_usage).await?.bytes,
         largest_rooms: rooms.into_iter().take(LISTED).collect(),
     }))
 }

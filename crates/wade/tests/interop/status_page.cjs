@@ -40,6 +40,18 @@ obey({
 
   click: ({ selector }) => page.click(selector),
 
+  // By the keyboard, which finds a button that a warning beside it has just moved.
+  async press({ selector }) {
+    await page.focus(selector);
+    await page.keyboard.press("Enter");
+  },
+
+  // Makes the window as narrow as a phone, and gives the width that the page then takes.
+  async narrow({ width }) {
+    await page.setViewport({ width, height: 1500 });
+    return page.evaluate(() => document.documentElement.scrollWidth);
+  },
+
   errors: () => errors,
 
   async screenshot({ file }) {

@@ -3,6 +3,7 @@
 const STATUS_EVERY_MS = 1000;
 const DISK_EVERY_MS = 15000;
 const ANSWER_WITHIN_MS = 5000;
+const NO_ANSWER = "The server does not answer";
 const PLOTS = [
   ["events_per_s", "Events", "a second"],
   ["client_requests_per_s", "Clients' requests", "a second"],
@@ -204,8 +205,9 @@ function showStatus({ server_name, version, uptime_s, room_count, rooms, peers, 
   $("#corrections").replaceChildren(...(made.length ? made : [none]));
 }
 
-function showDisk({ free_bytes, all_rooms_bytes, largest_rooms }) {
-  $("#disk-summary").textContent = `about ${bytes(all_rooms_bytes)} in rooms, ${bytes(free_bytes)} free`;
+function showDisk({ free_bytes, all_rooms_bytes, media_bytes, largest_rooms }) {
+  $("#disk-summary").textContent =
+    `about ${bytes(all_rooms_bytes)} in rooms, ${bytes(media_bytes)} in media, ${bytes(free_bytes)} free`;
   const row = (room) =>
     make(
       "tr",
@@ -218,11 +220,12 @@ function showDisk({ free_bytes, all_rooms_bytes, largest_rooms }) {
 }
 
 // Posts if there is a body. A refusal is thrown with its status.
-async function ask(path, body) {
+async function ask(path, body, signal) {
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
     headers: sessionStorage.token ? { Authorization: `Bearer ${sessionStorage.token}` } : {},
     body: body && JSON.stringify(body),
+    signal,
   });
   const answer = await response.json();
   if (!response.ok) throw Object.assign(new Error(answer.error), { status: response.status });
@@ -233,33 +236,50 @@ function showView() {
   $("#login").hidden = Boolean(sessionStorage.token);
   // It may still have the last admin's figures, so it stays hidden until this session is answered.
   $("main").hidden = $("#comparison").hidden = true;
+  $("#still-in").hidden = true;
+  showTrouble("");
   $("#log-out").hidden = !sessionStorage.token;
 }
 
+function showTrouble(words) {
+  $("#trouble").textContent = words;
+  $("#trouble").hidden = !words;
+}
+
+const explain = (error) => (error.status ? error.message : NO_ANSWER);
+
+// The token is kept until the server has ended it, so that the admin can try again. Says whether it has.
 async function logOut(why) {
-  await ask("/_matrix/client/v3/logout", {}).catch(() => {});
+  const token = sessionStorage.token;
+  try {
+    await ask("/_matrix/client/v3/logout", {}, AbortSignal.timeout(ANSWER_WITHIN_MS));
+  } catch (error) {
+    if (error.status !== 401) {
+      $("#still-in").textContent = `You are still logged in. ${explain(error)}.`;
+      $("#still-in").hidden = token !== sessionStorage.token;
+      return false;
+    }
+  }
+  if (token !== sessionStorage.token) return true;
   sessionStorage.removeItem("token");
   $("#refusal").textContent = why;
   showView();
+  return true;
 }
 
 // Runs until the session that it began in ends.
 async function follow(path, show, pause) {
   for (const token = sessionStorage.token; token && token === sessionStorage.token; ) {
-    const warning = setTimeout(() => {
-      $("#trouble").textContent = "The server does not answer";
-      $("#trouble").hidden = false;
-    }, ANSWER_WITHIN_MS);
+    const warning = setTimeout(() => showTrouble(NO_ANSWER), ANSWER_WITHIN_MS);
     try {
       const answer = await ask(path).finally(() => clearTimeout(warning));
       if (token !== sessionStorage.token) return;
       show(answer);
       $("main").hidden = false;
-      $("#trouble").hidden = true;
+      showTrouble("");
     } catch (error) {
-      if ([401, 403].includes(error.status)) return logOut(error.message);
-      $("#trouble").textContent = error.status ? error.message : "The server does not answer";
-      $("#trouble").hidden = false;
+      if ([401, 403].includes(error.status) && (await logOut(error.message))) return;
+      showTrouble(explain(error));
     }
     await new Promise((resolve) => setTimeout(resolve, pause));
   }
