@@ -9,6 +9,7 @@ use wade_limits::Address;
 use super::{
     Page, Repeats,
     email::{EmailLinks, spent},
+    link_to_page,
 };
 
 pub(crate) const CONFIRM_PATH: &str = "/_wade/email/confirm";
@@ -31,7 +32,8 @@ pub(crate) async fn confirm(
     }
     repeats
         .answer(&request, async {
-            let (Link { sid, token }, validations) = (request.query()?, links.validations()?);
+            let (Link { sid, token }, validations) =
+                (link_to_page(&request)?, links.validations()?);
             let validation = validations.linked(&sid, &token).await?.ok_or_else(spent)?;
             if request.http().method().is_safe() {
                 return Ok(question(&validation));

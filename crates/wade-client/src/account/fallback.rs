@@ -9,7 +9,7 @@ use wade_http::{Anyone, Incoming, MatrixError, Result};
 use wade_limits::Address;
 use wade_sso::SingleSignOn;
 
-use super::{Applications, page::Page, sso};
+use super::{Applications, link_to_page, page::Page, sso};
 use crate::{Settings, rate_limit::Limiters};
 
 pub(crate) const PATH: &str = "/_matrix/client/v3/auth/{auth_type}/fallback/web";
@@ -47,7 +47,7 @@ pub(crate) async fn take_token(
 ) -> Result<Page> {
     Page::or_refusal(async {
         limiters.registrations.admit(&address)?;
-        let (Query { session }, Form { token }) = (request.query()?, request.form()?);
+        let (Query { session }, Form { token }) = (link_to_page(&request)?, request.form()?);
         if settings.registration().admit_token(token.trim(), &accounts, &tokens).await?.is_none() {
             return Ok(Page::ask_for_token(true));
         }

@@ -26,7 +26,7 @@ pub(crate) use self::{
     email::EmailLinks,
     entrance::{Entrance, Identified},
     interactive::{Interactive, Reauthentication},
-    page::Page,
+    page::{Page, link_to_page},
     repeats::Repeats,
     shared_secret::Nonces,
     visits::{LoginAge, Visit, Visits},

@@ -5,8 +5,9 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use http::{StatusCode, header};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use ruma::UserId;
+use serde::de::DeserializeOwned;
 use sha2::{Digest, Sha256};
-use wade_http::{MatrixError, Reply, Result};
+use wade_http::{Incoming, MatrixError, Reply, Result};
 use wade_net::Url;
 use wade_sso::{Action, AuthSession, ClientUrl};
 
@@ -138,6 +139,11 @@ impl Page {
         };
         Self { status: StatusCode::OK, html: html.into(), ..Self::default() }
     }
+}
+
+/// What the link to a page says. A parser's complaint would mean nothing to the person who has followed it.
+pub(crate) fn link_to_page<T: DeserializeOwned>(request: &Incoming) -> Result<T> {
+    request.query().map_err(|_| MatrixError::invalid_param("This link is incomplete or damaged"))
 }
 
 impl Reply for Page {

@@ -16,7 +16,7 @@ use wade_net::Url;
 use wade_sso::{Begun, ClientUrl, Finished, Purpose, SingleSignOn};
 
 use super::{
-    Visits,
+    Visits, link_to_page,
     page::Page,
     provider_cookie::{self as cookie, send_to},
 };
@@ -62,7 +62,7 @@ pub(crate) async fn log_in(
 ) -> Result<Page> {
     let sso = enabled(sso)?;
     Page::or_refusal(async {
-        let LogIn { client, provider } = request.query()?;
+        let LogIn { client, provider } = link_to_page(&request)?;
         let provider = match (provider, &Vec::from_iter(sso.providers())[..]) {
             (Some(chosen), _) => chosen,
             (None, [only]) => only.id.clone(),
@@ -113,7 +113,7 @@ pub(crate) async fn callback(
     Page::or_refusal(async {
         limiters.sign_ons.admit(&address)?;
         let cookie = cookie::get(&sso, request.http().headers()).unwrap_or_default();
-        Ok(match sso.finish(&request.path_args()[0], cookie, request.query()?).await? {
+        Ok(match sso.finish(&request.path_args()[0], cookie, link_to_page(&request)?).await? {
             Finished::LoggedIn { link } => Page::redirect(link),
             Finished::AskFirst { link, user, client } => {
                 Page::confirm_client(&user, &client, &link)

@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use maud::{Markup, html};
-use ruma::{DeviceId, OwnedUserId};
+use ruma::{DeviceId, OwnedUserId, api::error::ErrorCode};
 use serde::Deserialize;
 use wade_accounts::{Expiring, RegistrationTokens, random_word};
 use wade_http::{Incoming, MatrixError, Result};
@@ -39,6 +39,15 @@ struct Form {
     password: String,
     /// It is there, even if empty, in the form that creates an account.
     registration_token: Option<String>,
+}
+
+/// Which of the login page's two forms a person has chosen, and what it shows again after a refusal.
+#[derive(Default)]
+struct Chosen<'a> {
+    wants_account: bool,
+    username: &'a str,
+    token: &'a str,
+    notice: Option<&'a str>,
 }
 
 pub(crate) struct Visit {
@@ -99,15 +108,20 @@ impl Visits {
         if request.http().method().is_safe() {
             let wants_account =
                 uri.query().is_some_and(|it| it.split('&').any(|it| it == "prompt=create"));
-            return Ok(Err(self.login_page(wants_account, None)));
+            return Ok(Err(self.login_page(Chosen { wants_account, ..Chosen::default() })));
         }
         let Form { ticket, provider, form_id, username, password, registration_token } =
             request.form()?;
         if let Some(ticket) = ticket {
             let found =
                 self.tickets.update(&ticket, |it| it.clone()).filter(|it| it.1 == uri.path());
-            let (who, _) = found.ok_or_else(|| MatrixError::forbidden("This page has expired"))?;
-            self.entrance.recheck(&who).await?;
+            let expired = || MatrixError::forbidden("This page has expired");
+            let (who, _) = found.ok_or_else(expired)?;
+            // The password has changed since. None was typed here, so none was wrong.
+            let explain = |it: MatrixError| {
+                if *it.errcode() == ErrorCode::Forbidden { expired() } else { it }
+            };
+            self.entrance.recheck(&who).await.map_err(explain)?;
             return Ok(Ok(Visit { who, ticket }));
         }
         if let Some((sso, provider)) = self.sso.as_ref().zip(provider) {
@@ -120,7 +134,7 @@ impl Visits {
                 true => "Your account has been created. Log in to go on",
                 false => "This page has expired. Log in again",
             };
-            return Ok(Err(self.login_page(false, Some(notice))));
+            return Ok(Err(self.login_page(Chosen { notice: Some(notice), ..Chosen::default() })));
         }
         let who = match &registration_token {
             Some(token) => self.register(username.trim(), password, token.trim(), address).await,
@@ -131,9 +145,12 @@ impl Visits {
         }
         match who {
             Ok(who) => self.entrance.recheck(&who).await.map(|()| Ok(self.begin(who, uri.path()))),
-            Err(refusal) => {
-                Ok(Err(self.login_page(registration_token.is_some(), Some(refusal.message()))))
-            }
+            Err(refusal) => Ok(Err(self.login_page(Chosen {
+                wants_account: registration_token.is_some(),
+                username: &username,
+                token: registration_token.as_deref().unwrap_or_default(),
+                notice: Some(refusal.message()),
+            }))),
         }
     }
 
@@ -191,30 +208,35 @@ impl Visits {
         Ok(Identified { proof: accounts.prove(&user_id, password).await?, user_id })
     }
 
-    fn login_page(&self, wants_account: bool, notice: Option<&str>) -> Page {
+    fn login_page(&self, Chosen { wants_account, username, token, notice }: Chosen<'_>) -> Page {
         let Settings { server_name, passwords, registration, .. } = &*self.settings;
-        let credentials = |autocomplete: &str| {
+        let may_register = !matches!(*registration.borrow(), Registration::Closed);
+        let wants_account = wants_account && may_register;
+        let notice =
+            html! { @if let Some(notice) = notice { p role="alert" { strong { (notice) "." } } } };
+        let credentials = |autocomplete: &str, is_chosen: bool| {
             html! {
                 input type="hidden" name="form_id" value=(self.forms.new_id());
-                input name="username" placeholder="Username" aria-label="Username" autocomplete="username" autocapitalize="none" required;
+                input name="username" value=[is_chosen.then_some(username)] placeholder="Username" aria-label="Username" autocomplete="username" autocapitalize="none" required;
                 input name="password" type="password" placeholder="Password" aria-label="Password" autocomplete=(autocomplete) required;
             }
         };
         let content = html! {
-            @if let Some(notice) = notice { p role="alert" { strong { (notice) "." } } }
+            @if !wants_account { (notice) }
             @if *passwords == PasswordLogin::On {
-                form method="post" { (credentials("current-password")) button { "Log in" } }
+                form method="post" { (credentials("current-password", !wants_account)) button { "Log in" } }
                 @if self.settings.mailer.is_some() { a.quiet href=(self.settings.url_of(FORGOTTEN_PASSWORD_PATH)) { "Forgotten your password?" } }
             }
             @for provider in self.sso.iter().flat_map(SingleSignOn::providers) {
                 form method="post" { button name="provider" value=(provider.id) { "Continue with " (provider.name) } }
             }
-            @if !matches!(*registration.borrow(), Registration::Closed) {
+            @if may_register {
                 details open[wants_account] {
                     summary { "Create an account" }
+                    @if wants_account { (notice) }
                     form method="post" {
-                        (credentials("new-password"))
-                        input name="registration_token" placeholder="Registration token" aria-label="Registration token"
+                        (credentials("new-password", wants_account))
+                        input name="registration_token" value=(token) placeholder="Registration token" aria-label="Registration token"
                             autocomplete="off" hidden[matches!(*registration.borrow(), Registration::Open)];
                         button { "Create the account" }
                     }

@@ -19,7 +19,9 @@ use wade_store::devices::Device;
 
 use super::ACCOUNT_PATH;
 use crate::{
-    account::{Closing, EmailLinks, Entrance, LoginAge, Page, Repeats, Visit, Visits},
+    account::{
+        Closing, EmailLinks, Entrance, LoginAge, Page, Repeats, Visit, Visits, link_to_page,
+    },
     settings::{PasswordLogin, Settings},
     suspension,
 };
@@ -94,7 +96,7 @@ pub(crate) async fn page(
                 Ok(visit) => visit,
                 Err(login) => return Ok(login),
             };
-            let (query, form): (Query, Form) = (request.query()?, request.form()?);
+            let (query, form): (Query, Form) = (link_to_page(&request)?, request.form()?);
             let (Entrance { accounts, sessions, passwords, .. }, user) =
                 (&links.entrance, &visit.who.user_id);
             if form.deactivate {

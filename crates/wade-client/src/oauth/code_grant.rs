@@ -15,7 +15,7 @@ use super::{
     refusal::refusal,
     scope::Scope,
 };
-use crate::account::{Identified, LoginAge, Page, Repeats, Visits};
+use crate::account::{Identified, LoginAge, Page, Repeats, Visits, link_to_page};
 
 const CODE_LIFETIME: Duration = Duration::from_mins(2);
 
@@ -69,7 +69,7 @@ pub(crate) async fn authorize(
     incoming: Incoming,
 ) -> Result<Page> {
     repeats.answer(&incoming, async {
-        let request: Request = incoming.query()?;
+        let request: Request = link_to_page(&incoming)?;
         let (client, scope) = (Client::with_id(&request.client_id)?, Scope::parse(&request.scope)?);
         if !client.has_registered(&request.redirect_uri) {
             return Err(MatrixError::invalid_param("The app has not registered that redirect URI"));

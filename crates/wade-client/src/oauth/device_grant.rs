@@ -18,7 +18,7 @@ use super::{
     scope::Scope,
 };
 use crate::{
-    account::{Identified, LoginAge, Page, Repeats, Visits},
+    account::{Identified, LoginAge, Page, Repeats, Visits, link_to_page},
     rate_limit::Limiters,
     settings::Settings,
 };
@@ -132,7 +132,7 @@ pub(crate) async fn link(
         code: Option<String>,
     }
     repeats.answer(&request, async {
-        let Some(code) = request.query::<Query>()?.code else { return Ok(ask_for_code()) };
+        let Some(code) = link_to_page::<Query>(&request)?.code else { return Ok(ask_for_code()) };
         let code = code.to_ascii_uppercase().replace(['-', ' '], "");
         let visit = match visits.admit(&request, LoginAge::Any).await? {
             Ok(visit) => visit,

@@ -338,3 +338,39 @@ async fn a_device_that_has_come_back_is_logged_out_again_in_the_same_visit() {
         assert_eq!(answer.text().contains("ticket"), goes_on);
     }
 }
+
+#[tokio::test]
+async fn a_link_that_is_cut_short_is_called_that() {
+    let (server, app) = App::start().await;
+    let (url, home) = (app.login_url(), format!("http://{}", server.client().address()));
+    for link in
+        [&url[..url.find("&redirect_uri").unwrap()], &format!("{home}/_wade/email/confirm?sid=a")]
+    {
+        Browser::default().get(link).await.refused(400, "This link is incomplete");
+    }
+}
+
+#[tokio::test]
+async fn a_refused_registration_is_explained_in_its_own_form_which_keeps_the_name() {
+    let (_server, app) = App::start().await;
+    let form = [("username", "ada"), ("password", "zq-password"), ("registration_token", "")];
+
+    let page = post(&app.login_url(), &form).await;
+
+    let (login, registration) = page.text().split_once("<details open").unwrap();
+    assert!(!login.contains(r#"role="alert""#) && registration.contains(r#"role="alert""#));
+    assert!(registration.contains(r#"value="ada""#) && !page.text().contains("zq-password"));
+}
+
+#[tokio::test]
+async fn a_page_whose_user_has_changed_their_password_has_expired() {
+    let (server, app) = App::start().await;
+    let (url, operator) = (app.login_url(), server.client().with_token(&server.operator_token()));
+    let ticket = ticket(&url).await;
+    let path = format!("/_synapse/admin/v2/users/@ada:{}", server.name());
+    operator.put(&path, json!({ "password": "another horse" })).await.ok();
+
+    let page = post(&url, &[("ticket", &ticket), ("consent", "true")]).await;
+
+    page.refused(403, "This page has expired");
+}
