@@ -33,7 +33,7 @@ pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
     steps.row_by_row().copy("reports", REPORTS, |row, batch| {
         let (reporter, time, room_id, event_id, user_id, reason): (_, _, _, _, _, Option<_>) = row;
         let (subject, reason) =
-            (Reported { room_id, event_id, user_id }, reason.unwrap_or_default());
+            (Reported { edit_id: None, room_id, event_id, user_id }, reason.unwrap_or_default());
         batch.add_report(Report { reporter, subject, reason, time });
         Ok(())
     })
