@@ -115,13 +115,14 @@ impl Visits {
         if let Some(ticket) = ticket {
             let found =
                 self.tickets.update(&ticket, |it| it.clone()).filter(|it| it.1 == uri.path());
-            let expired = || MatrixError::forbidden("This page has expired");
-            let (who, _) = found.ok_or_else(expired)?;
-            // The password has changed since. None was typed here, so none was wrong.
-            let explain = |it: MatrixError| {
-                if *it.errcode() == ErrorCode::Forbidden { expired() } else { it }
-            };
-            self.entrance.recheck(&who).await.map_err(explain)?;
+            let (who, _) = found.ok_or_else(|| MatrixError::forbidden("This page has expired"))?;
+            // No password was typed here, so none was wrong.
+            self.entrance.recheck(&who).await.map_err(|it| match it.errcode() {
+                ErrorCode::Forbidden => {
+                    MatrixError::forbidden("This page has expired, since the password has changed")
+                }
+                _ => it,
+            })?;
             return Ok(Ok(Visit { who, ticket }));
         }
         if let Some((sso, provider)) = self.sso.as_ref().zip(provider) {

@@ -244,7 +244,8 @@ async fn a_locked_account_is_imported_as_locked_and_keeps_its_sessions() {
 #[tokio::test]
 async fn a_bridge_that_is_listed_only_after_the_first_start_misses_nothing() {
     let world = World::new();
-    let known = "INSERT INTO application_services_state (as_id, state) VALUES ('irc', 'up')";
+    let known = "INSERT INTO application_services_state (as_id, state) VALUES ('irc', 'up');
+        UPDATE appservice_stream_position SET stream_ordering = (SELECT MAX(stream_ordering) FROM events)";
     let mut server = after_synapse(&world, &world.folder("synapse"), known).await;
     let (ada, bridge) =
         (server.client().with_token(ADAS_TOKEN), Bridge::start(server.client()).await);

@@ -246,8 +246,6 @@ function showTrouble(words) {
   $("#trouble").hidden = !words;
 }
 
-const explain = (error) => (error.status ? error.message : NO_ANSWER);
-
 // The token is kept until the server has ended it, so that the admin can try again. Says whether it has.
 async function logOut(why) {
   const token = sessionStorage.token;
@@ -255,7 +253,6 @@ async function logOut(why) {
     await ask("/_matrix/client/v3/logout", {}, AbortSignal.timeout(ANSWER_WITHIN_MS));
   } catch (error) {
     if (error.status !== 401) {
-      $("#still-in").textContent = `You are still logged in. ${explain(error)}.`;
       $("#still-in").hidden = token !== sessionStorage.token;
       return false;
     }
@@ -279,7 +276,7 @@ async function follow(path, show, pause) {
       showTrouble("");
     } catch (error) {
       if ([401, 403].includes(error.status) && (await logOut(error.message))) return;
-      showTrouble(explain(error));
+      showTrouble(error.status ? error.message : NO_ANSWER);
     }
     await new Promise((resolve) => setTimeout(resolve, pause));
   }
