@@ -104,6 +104,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("sliding_connections.sql"),
     include_str!("uncovered_invites.sql"),
     include_str!("block_kinds.sql"),
+    include_str!("moves_by_position.sql"),
     include_str!("postponed_to_device.sql"),
     include_str!("reported_edits.sql"),
 ];
