@@ -20,12 +20,12 @@ use wade_store::{Batch, Store, accounts::Account};
 
 use crate::{
     Appservice, Registration, RegistrationError,
-    feed::{Feed, Sources},
+    feed::{Feed, Sources, redact_backlogs},
     registration::TokenDigest,
 };
 
 /// How long the backlog of a service that is not registered is kept. Its saved transactions have the
-/// text of messages, which no redaction or expiry reaches while nothing is sent.
+/// text of messages, which no expiry reaches.
 const KEPT_FOR: Duration = Duration::from_hours(30 * 24);
 
 /// Cheap to clone.
@@ -80,14 +80,9 @@ impl Appservices {
     }
 
     pub fn check(&self, registrations: Vec<Registration>) -> Result<Checked, RegistrationError> {
-        let (mut all, present) = (Vec::<Appservice>::new(), self.all());
+        Registration::check_together(&registrations, &self.us)?;
+        let (mut all, present) = (Vec::new(), self.all());
         for registration in registrations {
-            if all.iter().any(|other| other.id() == registration.id) {
-                return Err(RegistrationError::SameId(registration.id));
-            }
-            if let Some(other) = with_token(&all, &registration.as_token) {
-                return Err(RegistrationError::SameToken(other.id().into(), registration.id));
-            }
             all.push(match present.iter().find(|it| it.registration.file == registration.file) {
                 Some(unchanged) => unchanged.clone(),
                 None => Appservice::new(registration, &self.us, self.web.clone())?,
@@ -169,7 +164,9 @@ impl Appservices {
                 tracing::warn!(appservice, "it has long been gone, and its backlog is dropped");
                 batch.remove_appservice(appservice);
             }
-            (false, Some(_)) => {}
+            (false, Some(_)) => {
+                tracing::warn!(appservice, "it is not registered, and its backlog waits")
+            }
         }
     }
 
@@ -177,6 +174,12 @@ impl Appservices {
     pub fn start_feeds(&self, sources: &Sources) {
         self.feeds.lock().sources = Some(sources.clone());
         self.start_missing_feeds();
+    }
+
+    /// Takes what has been redacted out of every saved transaction. The feeds must have been started.
+    pub async fn redact_backlogs(&self) -> wade_rooms::Result<()> {
+        let Some(sources) = self.feeds.lock().sources.clone() else { return Ok(()) };
+        self.store.read(move |store| redact_backlogs(store, &sources)).await
     }
 
     fn start_missing_feeds(&self) {
@@ -209,7 +212,8 @@ impl Appservices {
         if all.is_empty() {
             return None;
         }
-        with_token(&all, &TokenDigest::of(token)).filter(|it| it.may_connect_from(ip)).cloned()
+        let token = TokenDigest::of(token);
+        all.iter().find(|it| it.registration.as_token == token && it.may_connect_from(ip)).cloned()
     }
 
     /// Refuses a user ID that an application service other than `by` has reserved, or that lies
@@ -278,8 +282,4 @@ impl Appservices {
             Payer::Stranger(_) | Payer::Member(_) => Ok(self.outsiders_queries.admit(payer)?),
         }
     }
-}
-
-fn with_token<'a>(all: &'a [Appservice], token: &TokenDigest) -> Option<&'a Appservice> {
-    all.iter().find(|it| it.registration.as_token == *token)
 }
