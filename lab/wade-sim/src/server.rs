@@ -105,7 +105,6 @@ impl Server {
             data_dir = '{name}'
             registration.mode = 'open'
             limits.rate_limits = false
-            federation.notaries = []
             federation.relay_above = {relay_above}
             federation.push_to_all_up_to = {push_to_all_up_to}
             federation.chunks_above = {chunks_above}

@@ -51,7 +51,7 @@ async fn a_user_is_made_admin_of_a_room_only_where_one_of_ours_has_the_power() {
     let world = World::new();
     let (home, away) = tokio::join!(world.wade(), world.wade());
     let (ada, bot, bob) = tokio::join!(home.user("ada"), home.user("bot"), away.user("bob"));
-    for version in ["10", "12"] {
+    for (version, level) in [("10", 100), ("12", 150)] {
         let room = ada.create_room(json!({ "room_version": version })).await;
         let typo = try_wade(&home, &format!("rooms make-admin {room} bit")).await;
         assert!(typo.unwrap_err().contains("No such user"));
@@ -59,7 +59,7 @@ async fn a_user_is_made_admin_of_a_room_only_where_one_of_ours_has_the_power() {
         wade(&home, &format!("rooms make-admin {room} bot")).await;
 
         bot.join(&room, home.name()).await;
-        assert_eq!(bot.content(&room, "m.room.power_levels").await.ok()["users"][&bot.id], 100);
+        assert_eq!(bot.content(&room, "m.room.power_levels").await.ok()["users"][&bot.id], level);
     }
     let theirs = bob.create_public_room().await;
     ada.join(&theirs, away.name()).await;
