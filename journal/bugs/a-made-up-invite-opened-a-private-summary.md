@@ -6,8 +6,9 @@
 
 **The cause.** The space's server answers us for Bob's sake, and any invite entitled a user to any answer.
 
-**The fix.** A summary remembers who told it. An invite that only its sender's server vouches for entitles its user to what that server says, and to nothing else. That holds for the summaries in a parent space's answer too.
+**The fix.** A summary remembers who told it. An invite that only its sender's server vouches for entitles its user to what that server says, or one that cites the invite in a template for a leave. That holds for the summaries in a parent space's answer too.
+At first only the inviter's word counted. A tester then lost the preview as soon as the inviter left.
 
-**The test.** `a_made_up_invite_opens_nothing_that_another_users_true_one_has_opened`.
+**The test.** `an_invitee_keeps_the_preview_when_the_inviters_server_has_gone` and `a_made_up_invite_opens_nothing_that_another_users_true_one_has_opened`.
 
-**Cost.** An invitee has no preview of a private room while the inviter's server is away.
+**Cost.** One more request, if a server other than the inviter's gives the summary.

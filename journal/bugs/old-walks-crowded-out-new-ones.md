@@ -6,7 +6,7 @@
 
 **The cause.** Each page left a copy of its walk in a cache that favours what has been read. A token is read once, so the spent ones filled it, and new ones got the few percent that were left.
 
-**The fix.** The walks are a queue, and the oldest goes first. Using a token forgets the one before it.
+**The fix.** The walks are a queue, and using a token forgets the one before it. The user who holds the most loses their oldest. At first anybody's oldest went, and a tester then had two users in a huge space expire a third's page.
 
 **The test.** `a_new_walk_is_kept_though_old_ones_have_filled_the_memory_for_walks`.
 

@@ -74,7 +74,7 @@ impl Directory {
             return Ok(Some(found));
         }
         let id = &summary.room.room_id;
-        let inviter = Vec::from_iter(self.outside_inviter(asker, id).await?);
+        let inviter = Vec::from_iter(self.outside_invite(asker, id).await?.map(|it| it.inviter));
         Ok(self.ask_about(id, &inviter, suggested_only).await)
     }
 

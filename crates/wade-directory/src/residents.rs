@@ -1,11 +1,18 @@
 //! Whom to ask about a room whose state we lack. From version 12 its ID names no server.
 
-use ruma::{OwnedServerName, OwnedUserId, RoomId, serde::Raw};
+use ruma::{
+    OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName,
+    api::federation::membership::prepare_leave_event::v1 as make_leave, serde::Raw,
+};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use wade_graph::Membership;
 use wade_http::Result;
-use wade_limits::directory::SERVERS_ASKED;
+use wade_limits::{
+    directory::{SERVERS_ASKED, SUMMARY_TIMEOUT},
+    sizes,
+};
+use wade_net::Limits;
 use wade_rooms::{Room, View};
 
 use crate::{Asker, Directory};
@@ -43,21 +50,45 @@ impl Directory {
         Ok(servers)
     }
 
-    /// The server on whose word alone the asker is invited to a room that we are not in.
-    pub(crate) async fn outside_inviter(
+    /// The asker's invite to a room that we are not in, if we have only its sender's word for it.
+    pub(crate) async fn outside_invite(
         &self,
         asker: &Asker,
         id: &RoomId,
-    ) -> Result<Option<OwnedServerName>> {
-        let (Asker::User(user), None) = (asker.clone(), self.live_room(id)) else {
-            return Ok(None);
-        };
-        let room = id.to_owned();
-        let record = self.store.read(move |store| store.membership(&user, &room)).await?;
-        let invite =
-            record.filter(|it| it.membership == Membership::Invite).and_then(|it| it.outside);
-        Ok(invite.and_then(|it| senders_server(&it.pdu)))
+    ) -> Result<Option<OutsideInvite>> {
+        let (Asker::User(user), None) = (asker, self.live_room(id)) else { return Ok(None) };
+        let (who, room) = (user.clone(), id.to_owned());
+        let record = self.store.read(move |store| store.membership(&who, &room)).await?;
+        Ok(record.filter(|it| it.membership == Membership::Invite).and_then(|it| {
+            let inviter = senders_server(&it.outside?.pdu)?;
+            Some(OutsideInvite {
+                room: it.room_id,
+                user: user.clone(),
+                event: it.event_id?,
+                inviter,
+            })
+        }))
     }
+
+    /// Whether `server` has sent the `invite`, or cites it in a template for its user's leave.
+    pub(crate) async fn vouches_for(&self, server: &ServerName, invite: OutsideInvite) -> bool {
+        if server == invite.inviter {
+            return true;
+        }
+        let request = make_leave::Request::new(invite.room, invite.user);
+        let limits = Limits { timeout: SUMMARY_TIMEOUT, ..Limits::up_to(sizes::EVENT_ANSWER) };
+        let offer = self.transport.send_within(server, request, limits).await.ok();
+        let cited =
+            offer.and_then(|it| Raw::<()>::from_json(it.event).get_field("auth_events").ok()?);
+        cited.is_some_and(|ids: Vec<OwnedEventId>| ids.contains(&invite.event))
+    }
+}
+
+pub(crate) struct OutsideInvite {
+    room: OwnedRoomId,
+    user: OwnedUserId,
+    event: OwnedEventId,
+    pub(crate) inviter: OwnedServerName,
 }
 
 fn senders_server(event: &RawValue) -> Option<OwnedServerName> {

@@ -127,8 +127,10 @@ impl Directory {
             }
         }
         // Anybody can send an invite, and the room's servers may have answered for another user's sake.
-        if let Some(inviter) = self.outside_inviter(asker, &room.room_id).await? {
-            return Ok(summary.told_by == Some(inviter));
+        if let Some(teller) = &summary.told_by
+            && let Some(invite) = self.outside_invite(asker, &room.room_id).await?
+        {
+            return Ok(self.vouches_for(teller, invite).await);
         }
         let membership = self.membership(asker, &room.room_id).await?;
         Ok(matches!(membership, Some(Membership::Join | Membership::Invite)))

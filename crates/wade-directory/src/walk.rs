@@ -41,6 +41,7 @@ pub struct SpacePage {
 
 /// The unfinished walks, the oldest first. Each page leaves one, and its token is used once, or twice if the
 /// answer is lost. So the newest are worth the most, which a cache that favours what has been used gets wrong.
+/// Whoever holds the most memory makes room.
 #[derive(Default)]
 pub(crate) struct Walks(Mutex<VecDeque<Paused>>);
 
@@ -64,13 +65,15 @@ impl Walks {
     fn pause(&self, walk: Walk) -> String {
         let (token, bytes) = (Alphanumeric.sample_string(&mut rand::rng(), 24), walk.bytes());
         let mut all = self.0.lock();
-        let mut total = bytes + all.iter().map(|it| it.bytes).sum::<usize>();
-        while total > WALKS_BYTES
-            && let Some(oldest) = all.pop_front()
-        {
-            total -= oldest.bytes;
-        }
         all.push_back(Paused { token: token.clone(), walk: walk.into(), bytes });
+        while all.iter().map(|it| it.bytes).sum::<usize>() > WALKS_BYTES {
+            let mut by_user = HashMap::<_, (usize, usize)>::new();
+            for (nth, it) in all.iter().enumerate() {
+                by_user.entry(&it.walk.scope.user).or_insert((0, nth)).0 += it.bytes;
+            }
+            let (_, oldest_of_the_heaviest) = by_user.into_values().max().unwrap_or_default();
+            all.remove(oldest_of_the_heaviest);
+        }
         token
     }
 }

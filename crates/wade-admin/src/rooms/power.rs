@@ -85,7 +85,8 @@ fn promotion(view: &View, user: OwnedUserId) -> Result<(Option<Draft>, Option<Dr
         UserPowerLevel::Int(level) => level,
         // A creator's power cannot be given, so they give enough for all that the room has a level for.
         _ => {
-            let needed = content.iter().filter_map(|it| it["events"].as_object()).flatten();
+            let lists = content.iter().flat_map(|it| [it, &it["events"], &it["notifications"]]);
+            let needed = lists.filter_map(Value::as_object).flatten();
             let needed = needed.filter_map(|(_, level)| level.as_i64()?.try_into().ok());
             needed.fold(ADMINS_LEVEL.into(), Int::max)
         }

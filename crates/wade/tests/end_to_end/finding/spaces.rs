@@ -73,6 +73,24 @@ async fn only_an_invitee_can_preview_a_private_space_whose_id_names_no_server() 
     cat.get(&summary).await.refused(404, "M_NOT_FOUND");
 }
 
+#[tokio::test]
+async fn an_invitee_keeps_the_preview_when_the_inviters_server_has_gone() {
+    let world = World::new();
+    let (hub, mut away, home) = tokio::join!(world.wade(), world.wade(), world.wade());
+    let (ada, bob, cat) = (hub.user("ada").await, away.user("bob").await, home.user("cat").await);
+    let club = ada.create_room(json!({ "name": "Club", "preset": "private_chat" })).await;
+    ada.act(&club, "invite", &bob).await.ok();
+    bob.join(&club, hub.name()).await;
+    crate::joining::converge(&ada, &bob, &club).await;
+    bob.act(&club, "invite", &cat).await.ok();
+    crate::joining::has_membership(&ada, &club, &cat, "invite").await;
+
+    away.kill();
+
+    let summary = format!("/_matrix/client/v1/room_summary/{club}?via={}", hub.name());
+    assert_eq!(cat.get(&summary).await.text("name"), "Club");
+}
+
 /// A space whose children have these contents. They are rooms that nobody knows.
 async fn space_with(user: &User, children: impl IntoIterator<Item = Value>) -> String {
     let child = |(n, content)| json!({ "type": "m.space.child", "state_key": format!("!room{n}"), "content": content });
@@ -225,9 +243,13 @@ async fn a_new_walk_is_kept_though_old_ones_have_filled_the_memory_for_walks() {
         let path = format!("/_matrix/client/v1/rooms/{club}/hierarchy?limit=1{from}");
         ada.get(&path).await.ok()["next_batch"].as_str().map(|token| format!("&from={token}"))
     };
+    let bob = hub.user("bob").await;
+    let path = format!("/_matrix/client/v1/rooms/{club}/hierarchy?limit=1");
+    let bobs = bob.get(&path).await.text("next_batch");
     for _ in 0..50 {
         page(&page("").await.unwrap()).await;
     }
+    bob.get(&format!("{path}&from={bobs}")).await.ok();
 
     let mut tokens = Vec::new();
     for _ in 0..5 {

@@ -345,10 +345,14 @@ async fn an_admin_joins_a_user_to_a_room_only_where_its_rules_or_the_admins_invi
 async fn the_admin_whom_a_creator_makes_can_upgrade_the_room() {
     let server = World::new().wade().await;
     let (founder, heir) = (server.user("founder").await, server.user("heir").await);
-    let room = founder.create_public_room().await;
-    heir.join(&room, server.name()).await;
+    for levels in [json!({}), json!({ "events_default": 200 })] {
+        let options = json!({ "preset": "public_chat", "power_level_content_override": levels });
+        let room = founder.create_room(options).await;
+        heir.join(&room, server.name()).await;
 
-    wade(&server, &format!("rooms make-admin {room} heir")).await;
+        wade(&server, &format!("rooms make-admin {room} heir")).await;
 
-    heir.post(&format!("/rooms/{room}/upgrade"), json!({ "new_version": "12" })).await.ok();
+        heir.say(&room, "We are moving").await;
+        heir.post(&format!("/rooms/{room}/upgrade"), json!({ "new_version": "12" })).await.ok();
+    }
 }
