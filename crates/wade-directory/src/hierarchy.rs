@@ -56,15 +56,16 @@ impl Parent {
 }
 
 /// Anybody may ask about a space, and a large one is long to read. So that is done for one server at a
-/// time, and each has one place in the queue.
+/// time. Names are free, so not only each server but each space has one place in the queue.
 pub(crate) struct Describing {
     by_server: Turns<OwnedServerName>,
+    by_room: Turns<OwnedRoomId>,
     of_all: Mutex<()>,
 }
 
 impl Default for Describing {
     fn default() -> Self {
-        Self { by_server: Turns::new(1), of_all: Mutex::default() }
+        Self { by_server: Turns::new(1), by_room: Turns::new(1), of_all: Mutex::default() }
     }
 }
 
@@ -81,6 +82,7 @@ impl Directory {
         suggested_only: bool,
     ) -> Result<Hierarchy> {
         let _of_server = self.describing.by_server.take(server.to_owned()).await;
+        let _of_room = self.describing.by_room.take(id.to_owned()).await;
         let _turn = self.describing.of_all.lock().await;
         let room = self.parent_for(server, id, suggested_only).await?.ok_or_else(not_found)?;
         let (mut children, mut inaccessible_children) = (Vec::new(), Vec::new());

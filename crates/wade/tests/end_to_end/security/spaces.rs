@@ -1,12 +1,17 @@
 //! A hostile server's answers about a space, and a stranger's questions about one of ours.
 
 use axum::{Router, extract::Path, routing::get};
-use futures_util::{StreamExt, future::join_all, stream};
+use futures_util::{
+    StreamExt,
+    future::{join, join_all},
+    stream,
+};
 use ruma::{
     RoomVersionId,
     api::federation::{membership::create_invite::v2 as invite, space::get_hierarchy::v1 as ask},
 };
 use serde_json::{Value, json};
+use tokio::sync::watch;
 
 use super::attacker::event;
 use crate::harness::{Answer, Puppet, User, Victim, World, texts};
@@ -92,10 +97,24 @@ async fn a_stranger_who_keeps_asking_about_a_large_space_holds_up_no_other_room(
     stream::iter(0..6000).for_each_concurrent(64, link).await;
     let strangers = join_all((0..32).map(|_| Puppet::new(&victim.world))).await;
 
-    let question = || ask::Request::new(space.parse().unwrap());
-    let asks = strangers.iter().flat_map(|it| [it; 6]);
-    let asks = asks.map(async |it| it.ask(victim.server.name(), question()).await.status);
-    assert!(victim.withstands(join_all(asks)).await.contains(&200));
+    let (honest, small) = (Puppet::new(&victim.world).await, ada.create_public_room().await);
+    let ask = async |by: &Puppet, room: &str| {
+        by.ask(victim.server.name(), ask::Request::new(room.parse().unwrap())).await.status
+    };
+    ask(&honest, &small).await;
+
+    let (answered, large) = (watch::Sender::new(0), &space);
+    let flood = strangers.iter().flat_map(|it| [it; 6]).map(async |it| {
+        ask(it, large).await;
+        answered.send_modify(|count| *count += 1);
+    });
+    let beside_it = async {
+        let before = *answered.subscribe().wait_for(|&count| count > 32).await.unwrap();
+        (ask(&honest, &small).await, *answered.borrow() - before)
+    };
+    let (_, (status, overtaken_by)) = victim.withstands(join(join_all(flood), beside_it)).await;
+
+    assert!(status == 200 && overtaken_by < 24, "{status} after {overtaken_by} other answers");
 }
 
 #[tokio::test]
