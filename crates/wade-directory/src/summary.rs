@@ -76,12 +76,19 @@ impl Summary {
         let text = |kind, field: &str| -> wade_rooms::Result<Option<String>> {
             Ok(content(kind)?[field].as_str().filter(|text| !text.is_empty()).map(Into::into))
         };
+        let is_attested = |kind| view.has_attested_setting(kind);
+        let is_closed = is_attested(Kind::RoomJoinRules)?;
         let mut room = RoomSummary::new(
             view.id().to_owned(),
-            join_rule(&content(Kind::RoomJoinRules)?),
+            if is_closed {
+                JoinRuleSummary::Invite
+            } else {
+                join_rule(&content(Kind::RoomJoinRules)?)
+            },
             content(Kind::RoomGuestAccess)?["guest_access"] == "can_join",
             state.known().tally(view, Prefix::MEMBERS)?.joined.into(),
-            HistoryVisibility::in_state(view, state)? == HistoryVisibility::WorldReadable,
+            HistoryVisibility::in_state(view, state)? == HistoryVisibility::WorldReadable
+                && !is_attested(Kind::RoomHistoryVisibility)?,
         );
         room.name = text(Kind::RoomName, "name")?;
         room.topic = text(Kind::RoomTopic, "topic")?;

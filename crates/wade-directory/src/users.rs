@@ -127,8 +127,9 @@ impl UserDirectory {
         }
 
         let own = store.memberships(searcher)?.into_iter();
-        let joined =
-            own.filter(|it| it.membership == Membership::Join).map(|it| it.room_id).collect();
+        let joined = own.filter(|it| it.membership == Membership::Join).map(|it| it.room_id);
+        let is_held = |id: &OwnedRoomId| self.rooms.get(id).is_some_and(|it| it.is_held(searcher));
+        let joined = joined.filter(|id| !is_held(id)).collect();
         let mut visit =
             Visit { directory: self, term: &term, joined, position, budget: MEMBERS_READ };
         let mut searched = Vec::new();

@@ -82,7 +82,8 @@ impl DeviceLists {
         changed: &mut BTreeSet<OwnedUserId>,
         gone: &mut Gone,
     ) -> Result<()> {
-        let state_at = |position| view.mark(position).map(|mark| mark.map(|mark| mark.state));
+        let state_at =
+            |position| view.mark_for(window.user, position).map(|mark| mark.map(|mark| mark.state));
         let (start_state, end_state) = (state_at(window.since)?, state_at(window.until)?);
         let start_state = start_state
             .filter(|it| !it.is_partial() || window.partial_rooms == PartialRooms::Shown);

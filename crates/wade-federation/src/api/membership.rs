@@ -292,7 +292,7 @@ impl Resident {
         }
         let user = event.sender.clone();
         room.check_bans(&user, Some(membership)).await?;
-        if is_join {
+        if membership != Membership::Leave {
             check_no_witness_objects(&room, &user).await?;
         }
         if is_join && !room.read(move |view| view.is_listed_as_joined(&user)).await? {

@@ -340,6 +340,7 @@ fn a_ban_by_a_moderator_whom_the_resident_hid_keeps_its_target_from_reading_unti
     assert!(may_read(&server, ADA, &before) && !may_read(&server, ADA, &after));
     server.restart();
     assert!(!may_read(&server, ADA, &after));
+    assert!(server.engine.status().is_held(ADA.try_into().unwrap()));
     let since = server.engine.base.cache().store.position();
 
     // None of them has corrected the state.

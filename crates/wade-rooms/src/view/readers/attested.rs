@@ -175,6 +175,11 @@ impl View {
             && rules.iter().any(|it| it.may_precede(join, row)))
     }
 
+    /// Whether a stricter setting of this `kind` is attested, which the current state may well follow.
+    pub fn has_attested_setting(&self, kind: StateEventType) -> Result<bool> {
+        Ok(!self.standing_in(self.status.state, kind)?.is_empty())
+    }
+
     fn is_denied_by_attested(&self, server: &ServerName) -> Result<bool> {
         let acls = self.standing_in(self.status.state, StateEventType::RoomServerAcl)?;
         Ok(acls.iter().any(|it| !self.cache.caches.acl_allows(&it.event, server)))

@@ -418,9 +418,10 @@ async fn nobody_walks_into_a_room_whose_closing_is_attested() {
         .await;
     assert!(is_interim(carol, room).await);
 
-    let answer = home.user("stranger").await.try_join(room, hub.name()).await;
+    let stranger = home.user("stranger").await;
 
-    answer.refused(403, "M_FORBIDDEN");
+    stranger.try_join(room, hub.name()).await.refused(403, "M_FORBIDDEN");
+    assert_ne!(stranger.get(&format!("/_matrix/client/v1/room_summary/{room}")).await.status, 200);
     carol.say(room, "The members go on").await;
 }
 
