@@ -76,12 +76,19 @@ impl Summary {
         let text = |kind, field: &str| -> wade_rooms::Result<Option<String>> {
             Ok(content(kind)?[field].as_str().filter(|text| !text.is_empty()).map(Into::into))
         };
+        let is_attested = |kind| view.has_attested_setting(kind);
+        let is_closed = is_attested(Kind::RoomJoinRules)?;
         let mut room = RoomSummary::new(
             view.id().to_owned(),
-            join_rule(&content(Kind::RoomJoinRules)?),
+            if is_closed {
+                JoinRuleSummary::Invite
+            } else {
+                join_rule(&content(Kind::RoomJoinRules)?)
+            },
             content(Kind::RoomGuestAccess)?["guest_access"] == "can_join",
             state.known().tally(view, Prefix::MEMBERS)?.joined.into(),
-            HistoryVisibility::in_state(view, state)? == HistoryVisibility::WorldReadable,
+            HistoryVisibility::in_state(view, state)? == HistoryVisibility::WorldReadable
+                && !is_attested(Kind::RoomHistoryVisibility)?,
         );
         room.name = text(Kind::RoomName, "name")?;
         room.topic = text(Kind::RoomTopic, "topic")?;
@@ -127,8 +134,10 @@ impl Directory {
             }
         }
         // Anybody can send an invite, and the room's servers may have answered for another user's sake.
-        if let Some(inviter) = self.outside_inviter(asker, &room.room_id).await? {
-            return Ok(summary.told_by == Some(inviter));
+        if let Some(teller) = &summary.told_by
+            && let Some(invite) = self.outside_invite(asker, &room.room_id).await?
+        {
+            return Ok(self.vouches_for(teller, invite).await);
         }
         let membership = self.membership(asker, &room.room_id).await?;
         Ok(matches!(membership, Some(Membership::Join | Membership::Invite)))

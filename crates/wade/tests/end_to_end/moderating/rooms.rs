@@ -395,10 +395,14 @@ async fn a_forced_join_goes_through_the_server_that_it_names_and_leaves_no_invit
 async fn the_admin_whom_a_creator_makes_can_upgrade_the_room() {
     let server = World::new().wade().await;
     let (founder, heir) = (server.user("founder").await, server.user("heir").await);
-    let room = founder.create_public_room().await;
-    heir.join(&room, server.name()).await;
+    for levels in [json!({}), json!({ "events_default": 200 })] {
+        let options = json!({ "preset": "public_chat", "power_level_content_override": levels });
+        let room = founder.create_room(options).await;
+        heir.join(&room, server.name()).await;
 
-    wade(&server, &format!("rooms make-admin {room} heir")).await;
+        wade(&server, &format!("rooms make-admin {room} heir")).await;
 
-    heir.post(&format!("/rooms/{room}/upgrade"), json!({ "new_version": "12" })).await.ok();
+        heir.say(&room, "We are moving").await;
+        heir.post(&format!("/rooms/{room}/upgrade"), json!({ "new_version": "12" })).await.ok();
+    }
 }
