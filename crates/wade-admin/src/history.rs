@@ -54,7 +54,7 @@ async fn is_behind(room: &Room) -> Result<bool> {
 
 /// Whether the room has lost events, or is taking in a backlog.
 pub(crate) fn is_catching_up(view: &View, lag: &Lag) -> Result<bool> {
-    Ok(view.status().catching_up.is_some() || lag.has_backlog(view.store(), view.number())?)
+    Ok(view.status().catching_up.is_some() || lag.has_backlog(view)?)
 }
 
 /// Fetches what nobody has scrolled to. Says whether all of the room is here now.

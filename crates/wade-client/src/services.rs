@@ -123,6 +123,7 @@ impl Services {
         } = features;
         let settings = Arc::new(settings);
         let (us, state_wait) = (&settings.server_name, StateWait(settings.partial_state_wait));
+        rooms.wait_for_backlogs(settings.partial_state_wait);
         let pepper = settings.password_pepper.clone();
         let accounts = Accounts::new(
             us.clone(),

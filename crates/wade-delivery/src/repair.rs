@@ -138,6 +138,9 @@ impl Repair {
 
     /// Notes that `peer` has events which we lack.
     pub fn hint(&self, room: Room, peer: OwnedServerName, claim: Claim) {
+        if !claim.heads.is_empty() {
+            room.note_heads(&peer, &claim.heads);
+        }
         // A difference that is dropped here lasts, and so comes up again.
         self.claims.try_send((room, (peer, claim))).ok();
     }

@@ -50,6 +50,7 @@ impl From<Error> for Denial {
                 MatrixError::limit_exceeded(std::time::Duration::from_secs(1))
             }
             Error::Policy(_) | Error::ClockWentBack | Error::UnfetchedAbsence => error.into(),
+            Error::Behind | Error::Outdated => error.into(),
             Error::Store(error) => MatrixError::internal(error),
         })
     }

@@ -76,7 +76,7 @@ pub async fn unsettled_rooms_that_admit(
     let allowed = room.read(move |view| rooms_that_admit(view, &user)).await?;
     let is_unsettled = |other: &Room| {
         let status = other.status();
-        status.local_members > 0 && (status.state.is_partial() || status.catching_up.is_some())
+        status.local_members > 0 && (status.state.is_partial() || other.may_be_behind())
     };
     Ok(allowed.iter().flatten().filter_map(|id| rooms.get(id)).filter(is_unsettled).collect())
 }
@@ -84,7 +84,7 @@ pub async fn unsettled_rooms_that_admit(
 /// A membership in a partial or an old state may be false, and our word cannot be taken back.
 async fn current(rooms: &Rooms, id: &RoomId) -> Option<Room> {
     let room = rooms.get(id)?;
-    let has_caught_up = catches_up(&room).await;
+    let has_caught_up = catches_up(&room).await && room.soon_current().await.is_ok();
     let status = room.status();
     (has_caught_up && status.local_members > 0 && !status.state.is_partial()).then_some(room)
 }

@@ -166,7 +166,10 @@ impl From<wade_rooms::Error> for MatrixError {
             Error::Malformed(Malformed::TooLarge) => Self::too_large(error),
             Error::Malformed(_) | Error::Invalid(_) => Self::bad_json(error),
             Error::PartialState => later("ORG.RIVERBENDCOMMONS.PARTIAL_STATE".into(), error),
-            Error::CatchingUp => later("ORG.RIVERBENDCOMMONS.CATCHING_UP".into(), error),
+            Error::CatchingUp | Error::Behind => {
+                later("ORG.RIVERBENDCOMMONS.CATCHING_UP".into(), error)
+            }
+            Error::Outdated => Self::new(StatusCode::CONFLICT, ErrorCode::Unknown, error),
             Error::Lacks(_) | Error::Busy | Error::ClockWentBack | Error::UnfetchedAbsence => {
                 later(ErrorCode::Unknown, error)
             }

@@ -48,4 +48,7 @@ pub struct Response {
     /// Whether any of the events that the caller lacks are its own, if the server can tell.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lacks_own_events: Option<bool>,
+    /// The least depth of a member's change of state that its states go without for want of a key.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub keyless_from: Option<u64>,
 }

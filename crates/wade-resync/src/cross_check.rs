@@ -26,6 +26,7 @@ pub mod digests;
 mod disputes;
 mod driver;
 mod first_hand_keys;
+mod keyless;
 mod machine;
 mod roll_call;
 #[cfg(test)]

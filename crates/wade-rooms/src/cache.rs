@@ -72,6 +72,8 @@ pub(crate) struct Caches {
     pub(crate) disk_shares: disk::Shares,
     /// See [`crate::Rooms::keep_out`].
     pub(crate) blocklist: std::sync::OnceLock<wade_blocklist::Blocklist>,
+    /// See [`crate::Rooms::wait_for_backlogs`].
+    pub(crate) backlog_wait: std::sync::OnceLock<std::time::Duration>,
     /// See [`crate::Rooms::trust_witnesses`].
     pub(crate) trusts_witnesses: std::sync::atomic::AtomicBool,
 }
@@ -101,6 +103,7 @@ impl Default for Caches {
             own_ancestors: Cache::new(NEWLY_JOINED_ROOMS),
             purpose: Purpose::Serving,
             blocklist: Default::default(),
+            backlog_wait: Default::default(),
             resolving: Semaphore::new(RESOLUTIONS_AT_ONCE),
             pending: Claims::in_memory(PENDING_IN_ALL_ROOMS),
             latest_rows: LatestRows::default(),

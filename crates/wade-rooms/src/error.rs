@@ -23,6 +23,12 @@ pub enum Error {
     /// Not a refusal: ask again once the room has got back the events that it has lost.
     #[error("this server has lost events, and is still catching up with the room")]
     CatchingUp,
+    /// Not a refusal: ask again once the room has taken in its [backlog](crate::Backlog).
+    #[error("this server is behind the others in the room, and is still catching up")]
+    Behind,
+    /// Asking again would undo what the sender has not seen.
+    #[error("what this would replace has changed while the request waited; read it again")]
+    Outdated,
     /// Not a refusal: ask again once the room has what it did while we were out of it.
     #[error(
         "this may have been redacted while the server was out of the room, which it is finding out"

@@ -1,8 +1,11 @@
-//! Why a full state may yet differ from that of a server with the same events (ruling 31).
+//! Why a full state may yet differ from that of a server with the same events (rulings 31 and 39).
 //!
 //! Every reason is listed here, and clients are told only whether there is one.
 
-use crate::{ContentSearch, Status};
+use ruma::ServerName;
+use serde::{Deserialize, Serialize};
+
+use crate::{ContentSearch, Mark, Status};
 
 /// A reason to flag a room's state as interim.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +38,39 @@ pub enum Interim {
     KeylessChange,
     /// One witness says that some power levels were redacted, and the others have yet to be asked.
     ClaimedRedaction,
+    /// The room lacks events that a witness has shown.
+    Backlog,
+    /// A member's change of state has been waiting for more than a moment, or has no key.
+    LateChange,
+    /// The state at our join was told by a server that went without a change for want of its key.
+    DoubtfulTeller,
+    /// A backlog or a late change has only just ended, or the reasons are being found again after a start.
+    Lingering,
+}
+
+/// The reasons that depend on the time.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Delays {
+    pub(crate) has_late_change: bool,
+    pub(crate) is_lingering: bool,
+}
+
+/// The last stretch of a room's marks that bear the flag, by their counts of notices. Its rise and its fall each
+/// count as one, so they are news to a sync.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct FlaggedMarks {
+    rose_at: u64,
+    fell_at: u64,
+}
+
+impl FlaggedMarks {
+    pub(crate) fn is_up(self) -> bool {
+        self.rose_at > self.fell_at
+    }
+
+    pub(crate) fn set(&mut self, is_up: bool, notices: u64) {
+        *(if is_up { &mut self.rose_at } else { &mut self.fell_at }) = notices;
+    }
 }
 
 impl Status {
@@ -58,6 +94,10 @@ impl Status {
             (Interim::UnprovenPower, self.unproven_power().next().is_some()),
             (Interim::KeylessChange, self.attested.flags_the_state()),
             (Interim::ClaimedRedaction, self.has_unweighed_claim()),
+            (Interim::Backlog, self.backlog.is_overdue()),
+            (Interim::LateChange, self.delays.has_late_change),
+            (Interim::DoubtfulTeller, !self.doubtful_tellers.is_empty()),
+            (Interim::Lingering, self.delays.is_lingering),
         ];
         let is_full = !self.state.is_partial();
         reasons.into_iter().filter_map(move |(reason, holds)| (is_full && holds).then_some(reason))
@@ -66,5 +106,24 @@ impl Status {
     /// Whether the state is full, and yet may differ from that of a server with the same events.
     pub fn is_interim(&self) -> bool {
         self.why_interim().next().is_some()
+    }
+
+    /// The same for the state at `mark`, which is no newer than this status. A doubt of today may concern it too.
+    pub fn is_interim_at(&self, mark: Mark) -> bool {
+        let FlaggedMarks { rose_at, fell_at } = self.flagged_marks;
+        !mark.state.is_partial()
+            && (self.is_interim() || (rose_at..fell_at).contains(&mark.withdrawals))
+    }
+
+    /// The least depth of a change that our states go without for want of a key, as `peer` is told. What we have from
+    /// `peer` itself is left out, or each would keep the other in doubt.
+    pub fn keyless_from(&self, peer: &ServerName) -> Option<u64> {
+        let told = self.doubtful_tellers.iter().filter(|(teller, _)| *teller != peer);
+        told.map(|(_, &depth)| depth).chain(self.keyless_changes.iter().map(|it| it.depth)).min()
+    }
+
+    /// Whether the flag has risen or fallen after the mark `since`.
+    pub fn has_flag_changed_since(&self, since: Mark) -> bool {
+        since.withdrawals < self.flagged_marks.rose_at.max(self.flagged_marks.fell_at)
     }
 }

@@ -13,12 +13,9 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use wade_store::{
-    Store,
-    rooms::{RoomNumber, SpoolKey},
-};
+use wade_store::rooms::SpoolKey;
 
-use crate::Result;
+use crate::{Result, View};
 
 /// A server that keeps up takes this many events in a tenth of the time.
 const LARGE_BATCH: u64 = 50;
@@ -80,6 +77,11 @@ impl Lag {
         self.at(Instant::now()).map(|behind| behind.end)
     }
 
+    /// The same, though that may have passed.
+    pub(crate) fn lasted_until(&self) -> Option<Instant> {
+        self.behind.lock().as_ref().map(|behind| behind.end)
+    }
+
     /// For how long the room has been behind.
     pub fn so_far(&self) -> Duration {
         self.at(Instant::now()).map_or(Duration::ZERO, |behind| behind.start.elapsed())
@@ -102,10 +104,13 @@ impl Lag {
         *self.spool.lock() = front;
     }
 
-    /// Whether the `room` is behind, or has events that wait on disk.
-    pub fn has_backlog(&self, store: &Store, room: RoomNumber) -> Result<bool> {
-        let spooled = || store.spooled(room, SpoolKey::default(), u64::MAX, 1);
-        Ok(self.lasts_until().is_some() || self.events_left() > 0 || !spooled()?.is_empty())
+    /// Whether the room lacks what a witness has shown, is slow to take what it is given, or has events that wait on disk.
+    pub fn has_backlog(&self, view: &View) -> Result<bool> {
+        let spooled = || view.store().spooled(view.number(), SpoolKey::default(), u64::MAX, 1);
+        Ok(view.status().backlog.is_overdue()
+            || self.lasts_until().is_some()
+            || self.events_left() > 0
+            || !spooled()?.is_empty())
     }
 
     /// Whether the room is behind, and not for longer than one backlog would explain.

@@ -22,6 +22,7 @@
 
 mod ancestry;
 mod attested;
+mod backlog;
 mod blocking;
 mod by_server;
 mod cache;
@@ -93,6 +94,7 @@ pub use self::tests::play_random_room;
 pub use self::{
     ancestry::{Descent, long_walk::LongWalk},
     attested::{Attested, AttestedChange},
+    backlog::{Backlog, UnappliedChange},
     claimed_levels::{Claim, ClaimedLevels, HeardOnLevels},
     copy::{Difference, ListedState, RoomCopy},
     destinations::Destinations,

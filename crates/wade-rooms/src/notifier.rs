@@ -98,10 +98,13 @@ impl Notifier {
                 && Arc::ptr_eq(&before.unchecked, &now.unchecked)
                 && before.disputes.is_empty() == now.disputes.is_empty()
                 && before.attested.is_empty() == now.attested.is_empty()
+                && before.keyless_changes.is_empty() == now.keyless_changes.is_empty()
         };
         let has_checks = !now.unchecked.is_empty()
             || !now.disputes.is_empty()
             || !now.attested.is_empty()
+            || !now.keyless_changes.is_empty()
+            || !now.doubtful_tellers.is_empty()
             || !now.power_to_prove.is_empty()
             || !now.claimed_levels.is_empty();
         if !now.state.is_partial() && has_checks && !before.is_some_and(is_known) {

@@ -1,5 +1,6 @@
 //! The handle through which a room is changed and read.
 
+mod behind;
 mod blocklist;
 mod derived;
 mod disputes;
@@ -54,6 +55,8 @@ pub struct Room {
     /// signature. Otherwise the second would not descend from the first.
     senders: Arc<Turns<OwnedUserId>>,
     lag: Lag,
+    behind: Arc<behind::Behind>,
+    request: behind::Request,
     opened: Arc<Mutex<Option<Instant>>>,
     /// See [`Self::dated`].
     date: Option<MilliSecondsSinceUnixEpoch>,
@@ -80,6 +83,8 @@ impl Room {
             policy_client,
             senders: Turns::new(1).into(),
             lag,
+            behind: Arc::default(),
+            request: behind::Request::default(),
             opened: Arc::default(),
             date: None,
             condition: None,
@@ -154,7 +159,9 @@ impl Room {
         if !self.has_published(position)
             && let Some(mark) = self.read(move |view| view.mark(position)).await?
         {
-            self.until(|status| status.log_end >= mark.log_end).await;
+            let accounts_for_it =
+                |it: &Status| it.log_end >= mark.log_end && it.mark.withdrawals >= mark.withdrawals;
+            self.until(accounts_for_it).await;
         }
         Ok(())
     }

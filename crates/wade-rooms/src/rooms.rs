@@ -92,6 +92,11 @@ impl Rooms {
         self.0.policy_client.get_or_init(|| Box::new(client));
     }
 
+    /// Says for how long a user's request that [needs the present](Room::ready_for) waits for it. Call it once.
+    pub fn wait_for_backlogs(&self, at_most: std::time::Duration) {
+        self.0.caches.backlog_wait.get_or_init(|| at_most);
+    }
+
     /// From now on no state is flagged for resting on the witnesses' keys (ruling 32).
     pub async fn trust_witnesses(&self) {
         self.0.caches.trusts_witnesses.store(true, std::sync::atomic::Ordering::Relaxed);
@@ -159,6 +164,7 @@ impl Rooms {
     /// [`Self::get`] for whoever answers a user: see [`Room::caught_up`].
     pub async fn caught_up(&self, id: &RoomId) -> Option<Room> {
         let room = self.get(id)?;
+        let room = if room.may_be_behind() { room.before_a_wait() } else { room };
         room.caught_up().await;
         Some(room)
     }

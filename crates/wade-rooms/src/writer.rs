@@ -115,6 +115,7 @@ impl Writer {
 
     fn commit(&self, engine: Option<Box<Engine>>, group: &mut [Box<dyn Job>]) -> Result<Idle> {
         let mut engine = engine.map_or_else(|| self.reload().map(Box::new), Ok)?;
+        engine.unapplied().begin_turn(Instant::now(), self.lag.lasted_until());
         engine.base.expect_more_of_any_fork(self.lag.is_taking_a_backlog(Instant::now()));
         group.iter_mut().filter(|job| job.goes_first()).try_for_each(|job| job.run(&mut engine))?;
         // It must gain on the events that are added behind it, so it has as much time as they had.

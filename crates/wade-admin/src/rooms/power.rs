@@ -27,7 +27,7 @@ pub(crate) async fn make_admin(
     struct Body {
         user_id: Option<OwnedUserId>,
     }
-    let room = named(&rooms, &request).await?;
+    let room = named(&rooms, &request).await?.current().await?;
     let user = request.json::<Body>()?.user_id.unwrap_or_else(|| admin.user_id.clone());
     let plan = || {
         let user = user.clone();

@@ -198,6 +198,7 @@ impl Aliases {
             state_key: Some(String::new()),
             content: without(before.clone(), alias),
         };
+        let room = room.ready_for(&draft).await?;
         let has_power = room.build(draft.clone()).await.is_ok();
         if !has_power && creator != *user && session.appservice().is_none() {
             return Err(MatrixError::forbidden("You may not remove that alias"));

@@ -151,6 +151,7 @@ impl StateWait {
         room.note_opened();
         match room.send(draft.clone(), transaction.clone()).await {
             Err(Error::PartialState) => {
+                let room = room.before_a_wait();
                 let needs_witnesses = draft.kind == TimelineEventType::RoomPowerLevels;
                 let may_sign = room.until(|status| {
                     !(status.state.is_partial() || needs_witnesses && status.awaits_witnesses)
@@ -178,11 +179,13 @@ impl StateWait {
 
     pub(super) async fn until_settled(self, room: &Room) -> Result<()> {
         self.full_state(room).await?;
-        self.until_caught_up(room).await
+        self.until_caught_up(room).await?;
+        Ok(room.current().await.map(drop)?)
     }
 
     /// State requests carry no transaction ID, so a repeat is known by changing nothing.
     pub(super) async fn set_state(self, room: &Room, draft: Draft) -> Result<OwnedEventId> {
+        let room = &room.ready_for(&draft).await?;
         self.until_caught_up(room).await?;
         match room.read(|view| already_set(view, &draft).map(|id| (id, draft))).await? {
             (Some(event_id), _) => Ok(event_id),

@@ -199,7 +199,8 @@ impl<'a> Joined<'a> {
         // A room that the user has left has no entries, so it may have become full unannounced.
         let is_owed = was_partial || is_return && ask.withdrawals_after().is_some();
         entry.partial_state = entry.partial_state.or(is_owed.then_some(false));
-        entry.interim_state = window.viewer.view.status().is_interim();
+        let status = window.viewer.view.status();
+        entry.interim_state = status.is_interim_at(end);
         (entry.summary, entry.extras) = (summary, extras);
         entry.sticky.0.events = window
             .viewer
@@ -216,6 +217,7 @@ impl<'a> Joined<'a> {
             || !entry.withdrawn.is_empty()
             || !entry.extras.is_empty()
             || end.state.is_partial() != was_partial
+            || at_since.is_some_and(|mark| status.has_flag_changed_since(mark))
             || window.has_redaction()?;
         Ok(is_news.then_some(entry))
     }

@@ -76,7 +76,8 @@ impl KeyQueue {
         }
         self.store.commit(batch).await?;
         tickets.into_iter().for_each(|ticket| self.attend(ticket));
-        Ok(())
+        let changes = events.iter().filter(|it| it.listed().is_some());
+        room.note_keyless(changes.map(|it| it.claimed().clone()).collect(), origin.clone()).await
     }
 
     fn attend(&self, ticket: Ticket) {
@@ -145,7 +146,7 @@ impl KeyQueue {
                 self.spool.receive(&room, vec![copy], &ticket.origin, None).await?;
             }
             Err(Refused::KeyUnavailable { .. }) => return Ok(Wait::GoesOn),
-            Err(_) => {}
+            Err(_) => room.review_keyless_changes(vec![ticket.event]).await?,
         }
         Ok(Wait::Over)
     }

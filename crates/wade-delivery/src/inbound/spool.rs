@@ -186,7 +186,7 @@ impl Spool {
             return Ok(false);
         }
         let (mut batch, number, mut keys) = (Batch::default(), room.view().number(), Vec::new());
-        for event in events {
+        for event in events.iter().cloned() {
             let key = SpoolKey {
                 place: place(&event),
                 number: self.next_number.fetch_add(1, Ordering::Relaxed),
@@ -195,6 +195,7 @@ impl Spool {
             keys.push(key);
         }
         let (spool, feeder, origin) = (self.clone(), self.feeder(room), origin.clone());
+        let room = room.clone();
         // The feeder must hear of them even if their sender hangs up.
         joined(spawn(async move {
             let outcome = spool.store.commit(batch).await;
@@ -202,6 +203,7 @@ impl Spool {
                 feeder.wake(first, last);
             }
             outcome.inspect_err(|_| spool.usage.refund(&origin, bytes))?;
+            room.note_spooled(&origin, events.iter().map(|event| &**event));
             Ok(true)
         }))
         .await

@@ -129,6 +129,8 @@ impl Round {
         while let Some((witness, request, first)) = self.find_long_gap(&witnesses).await {
             let (peer, left) = (&witness.peer, first.left);
             if !std::mem::replace(&mut has_read, true) {
+                self.room.note_heads(peer, &first.heads);
+                self.room.declare_backlog().await.ok();
                 tracing::info!(%room, %peer, left, "reading the present while a gap is filled");
             }
             witnesses.retain(|it| it != peer);
@@ -199,19 +201,30 @@ impl Round {
     ) -> Result<End> {
         let (heads, long_gap) = (Mutex::new(first.heads.clone()), self.shared.readings.long_gap);
         let fill = pin!(async {
+            let mut failing_since = None;
             loop {
                 let (before, heads) = (self.log_end(), heads.lock().clone());
                 match self.pull(&heads).await {
                     // Much may have been said meanwhile.
-                    Ok(_) if self.log_end().saturating_sub(before) > long_gap => {}
-                    Ok(_) => break,
+                    Ok(_) if self.log_end().saturating_sub(before) > long_gap => {
+                        failing_since = None
+                    }
+                    Ok(_) => break End::Level,
+                    // No parent is sought by the standard requests while the room is left to the pull.
+                    Err(failure)
+                        if failing_since.get_or_insert_with(Instant::now).elapsed()
+                            > TIME_TO_GAIN =>
+                    {
+                        tracing::warn!(room = %self.room.id(), "its gap cannot be pulled: {failure}");
+                        break End::NotGaining;
+                    }
                     Err(_) => time::sleep(PAUSE).await,
                 }
             }
         });
         tokio::select! {
             biased;
-            () = fill => Ok(End::Level),
+            end = fill => Ok(end),
             end = self.read(request, first, &heads) => end,
         }
     }
@@ -228,6 +241,7 @@ impl Round {
         let (mut gain, mut has_skipped) = (Gain::from(self.log_end()), true);
         loop {
             self.room.lag().set_events_left(answer.left);
+            self.room.note_heads(&self.peer, &answer.heads);
             *heads.lock() = answer.heads;
             removals.extend(self.unknown_among(answer.removals).await?);
             if removals.len() > ReportedRemoval::MOST {

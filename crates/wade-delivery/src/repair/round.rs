@@ -118,8 +118,10 @@ impl Round {
             if self.fails_to_come(&heads).await?
                 && !matches!(kind, RoundKind::PushToPlain(_))
                 && self.room.status().destinations.contains(&self.peer)
+                && let Err(failure) = self.pull(&heads).await
             {
-                self.pull(&heads).await?;
+                // The standard requests may still work.
+                tracing::info!(room = %self.room.id(), "a backlog was not pulled: {failure}");
             }
             self.fetch(self.difference(&heads).await?).await?;
             difference = self.difference(&heads).await?;
@@ -233,12 +235,16 @@ impl Round {
         let boundary = self.room.status().join_boundary;
         // One that came with a state, or as an auth event, would be left out of any answer.
         self.room.receive_held(difference.lacking.clone(), self.peer.clone()).await?;
-        let mut events = self.fetch_some(difference.lacking).await?;
+        let asked = Vec::from_iter(difference.lacking.iter().take(MAX_FETCHED_HEADS).cloned());
+        let (mut events, mut unusable) = self.fetch_some(asked).await?;
         // Our next event must follow one that we have lost, however old that seems.
         let is_behind = self.room.status().catching_up.is_some();
         let is_lost =
             |event: &Verified| is_behind && event.sender().server_name() == self.shared.us;
-        events.retain(|event| wants_old || !boundary.is_after(event) || is_lost(event));
+        let too_old =
+            events.extract_if(.., |it| !wants_old && boundary.is_after(it) && !is_lost(it));
+        unusable.extend(too_old.map(|event| event.id().to_owned()));
+        self.room.note_unusable_heads(&self.peer, &unusable);
         if !events.is_empty() {
             self.shared.inbox.spool.receive(&self.room, events, &self.peer, None).await?;
         }
@@ -250,7 +256,7 @@ impl Round {
             return Ok(());
         }
         self.let_streams_deliver().await;
-        let tips = self.fetch_some(self.lacking_tips(tips).await?).await?;
+        let (tips, _) = self.fetch_some(self.lacking_tips(tips).await?).await?;
         Ok(self.room.receive_tips(tips, self.peer.clone()).await?)
     }
 
@@ -261,18 +267,28 @@ impl Round {
         Ok(lacking)
     }
 
-    async fn fetch_some(&self, ids: Vec<OwnedEventId>) -> Result<Vec<Verified>> {
-        let mut events = Vec::new();
+    /// Also gives those that the peer denies, or of which it has no copy that we can use.
+    async fn fetch_some(
+        &self,
+        ids: Vec<OwnedEventId>,
+    ) -> Result<(Vec<Verified>, Vec<OwnedEventId>)> {
+        let (mut events, mut unusable) = (Vec::new(), Vec::new());
         for id in ids.into_iter().take(MAX_FETCHED_HEADS) {
-            match self.source(&self.peer).ask(Question::Event(id, Copies::Any)).await {
+            match self.source(&self.peer).ask(Question::Event(id.clone(), Copies::Any)).await {
+                Ok(answer) if answer.events.is_empty() => {
+                    let copy = id.clone();
+                    let is_held = self.room.read(move |view| view.find(&copy)).await?.is_some();
+                    unusable.extend((!is_held).then_some(id));
+                }
                 Ok(answer) => events.extend(answer.events),
+                Err(failure) if failure.denial().is_some_and(|it| it == 404) => unusable.push(id),
                 // A 403 is about us, and any other refusal is about the one event.
                 Err(failure) if failure.status().is_some_and(|status| status != 403) => {}
                 Err(failure) if events.is_empty() => return Err(failure),
                 Err(_) => break,
             }
         }
-        Ok(events)
+        Ok((events, unusable))
     }
 
     /// Whether we are to cite the peer's heads from before our join, since it may never merge them

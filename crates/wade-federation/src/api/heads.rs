@@ -56,7 +56,9 @@ pub(crate) async fn heads(
         };
         let [heads, tips] = [heads, tips].map(|it| it.iter().map(EventHash::event_id).collect());
         let is_out = status.local_members == 0;
-        let answer = heads::Response { heads, tips, is_out, is_caller_out, lacks_own_events };
+        let keyless_from = status.keyless_from(server).filter(|_| !is_caller_out);
+        let answer =
+            heads::Response { heads, tips, is_out, is_caller_out, lacks_own_events, keyless_from };
         Ok((answer, (has_news || !claim.tips.is_empty()).then_some(claim)))
     };
     let read = read_until_removal(&rooms, &room_id, &origin, read);

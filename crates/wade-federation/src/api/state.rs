@@ -54,6 +54,11 @@ pub(crate) async fn state_ids(
     let view = access.view().clone();
     // The short cuts lead to events and chunks that a removed server may not have.
     let is_member = view.status().destinations.contains(&origin);
+    // A newcomer's state is as doubtful as the one that it is told.
+    let is_newcomer = wants_manifest && is_member;
+    let doubt = view.status().keyless_from(&origin).filter(|_| is_newcomer);
+    let doubt = doubt.map(|depth| format!(r#""org.riverbendcommons.keyless_from":{depth},"#));
+    let opening = format!("{{{}", doubt.unwrap_or_default());
     if let Some(landmark) = landmark.filter(|_| is_member) {
         let diff = move |view: &View, _: &_| Ok(difference_since(view, &landmark, state)?);
         if let Some(difference) = read_as_member(&rooms, &request.room_id, &origin, diff).await? {
@@ -73,18 +78,20 @@ pub(crate) async fn state_ids(
             return Err(not_a_member().into());
         }
     }
-    if let Some(room) = rooms.get(&request.room_id).filter(|_| wants_manifest && is_member) {
+    if let Some(room) = rooms.get(&request.room_id).filter(|_| is_newcomer) {
         let manifest = snapshots.manifest(&room, state, origin.clone()).await;
         if let Some(manifest) = manifest.map_err(MatrixError::internal)? {
-            let write = move |out: &mut dyn Write| Ok(serde_json::to_writer(out, &manifest)?);
-            let answer =
-                streams.turn(&request.room_id, &origin, Length::Modest).await.answer(write);
-            return Ok(answer.between(r#"{"org.riverbendcommons.checkpoint":"#, "}"));
+            let write = move |out: &mut dyn Write| {
+                write!(out, r#"{opening}"org.riverbendcommons.checkpoint":"#)?;
+                serde_json::to_writer(&mut *out, &manifest)?;
+                Ok(write!(out, "}}")?)
+            };
+            return Ok(streams.turn(&request.room_id, &origin, Length::Modest).await.answer(write));
         }
     }
     let write = move |out: &mut dyn Write| {
         let mut events = Vec::new();
-        write!(out, r#"{{"pdu_ids":["#)?;
+        write!(out, r#"{opening}"pdu_ids":["#)?;
         let entries = state.entries(&view, Prefix::ALL);
         write_ids(out, entries.map(|entry| Ok(entry.inspect(|e| events.push(e.event))?.hash)))?;
         write!(out, r#"],"auth_chain_ids":["#)?;

@@ -40,6 +40,8 @@ pub(super) struct Findings {
     pub(super) is_unresolved: bool,
     /// Whether it does not know one of the states.
     pub(super) has_denied: bool,
+    /// Whether it has been asked all that it was to be, and has not failed.
+    pub(super) is_complete: bool,
 }
 
 /// Whether a whole list of the room's state is a short answer.
@@ -103,10 +105,10 @@ impl Hearing {
         self.end(outcome.ok())
     }
 
-    fn end(self, outcome: Option<Result<()>>) -> Findings {
+    fn end(mut self, outcome: Option<Result<()>>) -> Findings {
         let (room, witness) = (self.room.id(), &self.witness);
         match outcome {
-            Some(Ok(())) => {}
+            Some(Ok(())) => self.findings.is_complete = true,
             Some(Err(failure)) => tracing::info!(%room, "the state is not yet checked: {failure}"),
             None => tracing::warn!(%room, %witness, "a witness took too long"),
         }

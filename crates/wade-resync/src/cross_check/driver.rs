@@ -28,7 +28,7 @@ use super::{
     by_members::MembersWord,
     by_present, claimed_levels,
     comparison::{Findings, Hearing, TIMEOUT, has_small_state},
-    disputes, first_hand_keys,
+    disputes, first_hand_keys, keyless,
     machine::{Candidate, Effect, Machine, PLAIN_PEERS_WAIT, Role},
     roll_call::RollCall,
 };
@@ -119,6 +119,7 @@ impl Driver {
         };
         spawn_worker("await witnesses", limit_waits_for_witnesses(room.clone()));
         spawn_worker("first-hand keys", first_hand_keys::seek(room.clone(), peer_clients.clone()));
+        spawn_worker("keyless changes", keyless::follow(room.clone(), peer_clients.clone()));
         spawn_worker("claimed levels", claimed_levels::follow(room.clone(), peer_clients.clone()));
         disputes::spawn(room.clone(), peer_clients.clone());
         let (machine, roll_call, forgeries, out_since, later_servers) = Default::default();

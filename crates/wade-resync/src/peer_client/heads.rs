@@ -54,10 +54,12 @@ impl PeerClient {
                 is_out: false,
                 is_caller_out: false,
                 lacks_own_events: None,
+                keyless_from: None,
             }
         };
         answer.heads.truncate(MAX_HEADS);
         answer.tips.truncate(MAX_HEADS);
+        self.room.note_heads(&self.server, &answer.heads);
         Ok(answer)
     }
 

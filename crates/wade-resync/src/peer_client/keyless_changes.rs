@@ -38,6 +38,7 @@ impl PeerClient {
         if changes.is_empty() {
             return Ok(true);
         }
+        self.room.note_keyless(changes.clone(), self.server.clone()).await?;
         let sift = move |view: &View| -> Result<_> {
             let mut needed = Vec::new();
             for change in changes {
@@ -93,7 +94,7 @@ impl PeerClient {
 
     /// Whether its supposed author denies `event`. Otherwise a witness could sign for a living moderator, under a
     /// key ID that does not exist. `None` if the author is out of reach.
-    async fn is_disowned(&self, event: &Pdu) -> Option<bool> {
+    pub(crate) async fn is_disowned(&self, event: &Pdu) -> Option<bool> {
         let author = self.clients.source(&self.room, event.sender().server_name().to_owned());
         let is_silent = !self.clients.keys.sought_in_vain_for(&author.server).is_zero();
         let wait = if is_silent { FOR_A_SILENT_AUTHOR } else { LIMITS.timeout };

@@ -130,6 +130,9 @@ impl PeerClient {
         let _turn = self.whole_states().take(self.room.id().to_owned()).await;
         let asked = Instant::now();
         let mut answer = self.ask_for_ids(event, Some(manifest::PARAMETER.into()), timeout).await?;
+        if let Some(depth) = answer.keyless_from {
+            self.room.note_keyless_at(self.server.clone(), Some(depth)).await?;
+        }
         let snapshot_route =
             if self.route == Route::StateAtJoin { Route::Snapshot } else { Route::State };
         match answer.manifest.take() {
@@ -254,6 +257,7 @@ pub(crate) struct Answer {
     pdu_ids: Option<BTreeSet<EventHash>>,
     difference: Option<Difference<Id>>,
     pub(crate) manifest: Option<Manifest>,
+    keyless_from: Option<u64>,
 }
 
 impl Answer {
@@ -273,6 +277,7 @@ impl Answer {
             "auth_chain_ids" => json.array(|json| json.value().map(|IgnoredAny| ())),
             "org.riverbendcommons.difference" => json.value().map(|it| answer.difference = it),
             "org.riverbendcommons.checkpoint" => json.value().map(|it| answer.manifest = it),
+            "org.riverbendcommons.keyless_from" => json.value().map(|it| answer.keyless_from = it),
             _ => json.value().map(|IgnoredAny| ()),
         })?;
         json.end().map(|()| answer)

@@ -58,7 +58,7 @@ impl Room {
     ) -> Result<OwnedEventId> {
         blocking::check(&self.cache.store, self.id(), draft.stated_membership()).await?;
         self.check_bans(&draft.sender, draft.stated_membership()).await?;
-        self.caught_up().await;
+        self.ready_for(&draft).await?;
         self.check_clock(&draft).await?;
         self.cache.caches.charge_disk_for(&draft);
         if self.has_policy() {
@@ -107,7 +107,7 @@ impl Room {
 
     /// Like [`Self::send`] for a state event, but only if `old` is still the one that it replaces.
     pub async fn replace(&self, old: EventIndex, draft: Draft) -> Result<Option<OwnedEventId>> {
-        self.caught_up().await;
+        self.ready_for(&draft).await?;
         self.cache.caches.charge_disk_for(&draft);
         if self.has_policy() {
             return self.replace_under_policy(old, draft).await;
@@ -122,7 +122,7 @@ impl Room {
         blocking::check(&self.cache.store, self.id(), draft.stated_membership()).await?;
         self.check_bans(&draft.sender, draft.stated_membership()).await?;
         if !self.is_question_for_heads(&draft) {
-            self.caught_up().await;
+            self.ready_for(&draft).await?;
         }
         let now = self.clock();
         self.writer.call_favoured(move |engine| engine.build(&draft, now())).await
@@ -140,6 +140,11 @@ impl Room {
     /// Saves an event that came of [`Self::build`] and queues it for delivery, or refuses it and
     /// changes nothing. Admitting it again is harmless.
     pub async fn admit(&self, event: Verified) -> Result<Arc<Event>> {
+        // Its template may be old, or may have passed for a question about our heads.
+        let (sender, is_join) = (event.sender(), event.membership() == Some(Membership::Join));
+        if is_join && sender.server_name() != self.status.borrow().us {
+            self.ready_for(&Draft::membership(sender, sender, Membership::Join, [].into())).await?;
+        }
         let event = self.with_policy_signature(event).await?;
         loop {
             let event = event.clone();

@@ -13,6 +13,7 @@ mod join_state;
 mod latest_rows;
 mod lost_settings;
 mod made_up;
+mod needs_the_present;
 mod our_join;
 mod policy;
 pub(crate) mod precheck;

@@ -38,6 +38,7 @@ pub(crate) struct Pending {
     /// Who is to be looked at again when an event is stored or added to the graph.
     waiters: HashMap<SharedId, BTreeSet<SharedId>>,
     ready: Ready,
+    changes_awaiting_a_state: BTreeSet<OwnedEventId>,
     /// Those that wait for the heads to be fewer, by [`Bound`].
     deferred: [BTreeSet<OwnedEventId>; 2],
     /// Pushed events are acknowledged, so they go to disk if they still wait at the commit.
@@ -82,6 +83,7 @@ impl Pending {
             quotas,
             waiters,
             ready,
+            changes_awaiting_a_state: BTreeSet::new(),
             deferred,
             unsaved,
             obsolete,
@@ -112,8 +114,7 @@ impl Pending {
 
     /// The state events that lack no ancestor, and wait for the state before one.
     pub(crate) fn changes_awaiting_a_state(&self) -> impl Iterator<Item = &Verified> {
-        let waiting = self.events.values().filter(|it| it.hold_up.is_waiting_for_state);
-        waiting.map(|it| &*it.event).filter(|it| it.state_key().is_some())
+        self.changes_awaiting_a_state.iter().filter_map(|id| Some(&*self.events.get(id)?.event))
     }
 
     /// Charges `id` to the overdraft.
@@ -284,6 +285,7 @@ impl Pending {
         let Some(mut waiting) = self.events.remove(id) else { return };
         self.quotas.release(&mut waiting.charge);
         self.overdue.remove(&waiting.event.hash());
+        self.changes_awaiting_a_state.remove(id);
         self.obsolete.extend(waiting.is_saved.then(|| waiting.event.hash()));
         self.deferred.iter_mut().for_each(|deferred| _ = deferred.remove(id));
         self.stop_waiting(&waiting.event);
@@ -431,6 +433,7 @@ impl Pending {
         let Some(waiting) = self.events.get_mut(id) else { return false };
         let is_news = !std::mem::replace(&mut waiting.hold_up.is_waiting_for_state, true);
         if is_news {
+            self.changes_awaiting_a_state.extend(waiting.event.state_key().map(|_| id.to_owned()));
             self.children_of(id).iter().for_each(|(child, _)| self.wake_unless_held_up(child));
         }
         is_news

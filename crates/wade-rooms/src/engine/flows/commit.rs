@@ -24,7 +24,7 @@ impl Engine {
         save_parts!(self, &base.buffer.cache, &mut base.buffer.batch, {
             parts: [
                 present, audience, judge, outbox, timeline, history, transactions, expired_branches,
-                older,
+                older, unapplied,
             ],
             rest: [base, heads],
         });
@@ -47,6 +47,7 @@ impl Engine {
             || self.base.agenda.history_order.has_work()
             || self.timeline.backdated.has_work()
             || self.older.has_work()
+            || self.unapplied.has_work()
             || self.timeline.filled_gaps.has_work()
             || self.base.agenda.ahead.has_work()
             || self.base.agenda.gap_notices.is_due()
@@ -66,6 +67,7 @@ impl Engine {
             self.timeline.early.next_due(),
             self.timeline.stalled.next_due(),
             self.base.agenda.merges.next_due(now),
+            self.unapplied.next_due(),
             notice,
             gap,
             fill,
@@ -93,6 +95,9 @@ impl Engine {
         self.timeline().note_sticky_events()?;
         self.judge().review_stripped_state()?;
         self.judge().note_redacted_state()?;
+        self.unapplied().review()?;
+        let is_interim = self.status().is_interim();
+        self.unapplied().mark_flag(is_interim);
         self.save_parts();
         let mark = self.base.mark(&self.present);
         let is_news = mark != self.base.log.marked().1;

@@ -7,6 +7,7 @@ use wade_graph::Identity;
 use super::{
     older::{Older, Upgrade},
     send::local::Transactions,
+    unapplied::Unapplied,
 };
 use crate::{
     Result,
@@ -37,6 +38,7 @@ impl Engine {
             transactions: Transactions::default(),
             expired_branches: Saved::load(&cache, "expired branches")?,
             older: Older::load(&cache)?,
+            unapplied: Unapplied::load(&cache)?,
             base: Base::load(cache, identity, join, &present, &audience)?,
             present,
             audience,

@@ -16,8 +16,12 @@ pub(super) mod reauthorize;
 pub(super) mod receive;
 mod send;
 mod status;
+mod unapplied;
 
-pub(super) use self::{expiry::branches::ExpiredBranches, older::Older, send::local::Transactions};
+pub(super) use self::{
+    expiry::branches::ExpiredBranches, older::Older, send::local::Transactions,
+    unapplied::Unapplied,
+};
 pub use self::{
     import::copying::{Placement, Reception},
     invariants::assert_invariants,

@@ -84,6 +84,11 @@ impl Engine {
             has_changes_waiting: self.base.pending.changes_awaiting_a_state().any(|it| {
                 !self.base.is_boundary_event(it) && !self.base.agenda.absent.is_cut_off(it.hash())
             }),
+            backlog: self.unapplied.backlog(),
+            delays: self.unapplied.delays(),
+            keyless_changes: self.unapplied.keyless(),
+            doubtful_tellers: self.unapplied.doubtful_tellers(),
+            flagged_marks: self.unapplied.flagged_marks(),
             has_unplaced_parent: self.base.agenda.absent.has_unplaced(),
             cut_off: self.base.agenda.absent.count_cut_off(),
             checks_auth_events: self.base.checks_auth_events(),

@@ -219,6 +219,7 @@ impl Engine {
                     continue;
                 };
                 let id = event.id().to_owned();
+                self.unapplied().note_progress();
                 self.check_for_lost_event(&event)?;
                 self.base.pending.add(event, origin, needed_as, Arrival::Fetched);
                 self.advance(&id)?;
@@ -306,6 +307,9 @@ impl Engine {
         }
         if self.base.pending.get(id).is_some() {
             self.base.order_across(&copy);
+            if needed_as != NeededAs::Auth {
+                self.unapplied().note_waiting(&copy, &origin, is_news)?;
+            }
             self.judge().note_waiting_restriction(&copy, index)?;
             let (is_stored, missing) = (index.is_some(), self.base.pending.missing.len());
             tracing::debug!(%id, ?needed_as, is_stored, missing, "an event waits");

@@ -15,6 +15,10 @@ impl Engine {
             Err(Error::Busy) => return Ok(false),
             outcome => outcome?,
         }
+        match self.base.pending.get(spooled.event.id()) {
+            Some(_) => self.unapplied().note_progress(),
+            None => self.unapplied().note_unwanted(spooled.event.hash(), &spooled.origin),
+        }
         // An event is charged for what it lacks only when it is looked at, so a page can overrun a quota
         // that has shrunk. Otherwise that is left to the writer, which lets our users' sends go between.
         if memory::is_short() {

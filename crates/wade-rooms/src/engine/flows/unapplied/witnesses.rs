@@ -1,0 +1,300 @@
+//! The [backlog](crate::backlog): what each witness has shown us, and the room lacks.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    time::{Duration, Instant},
+};
+
+use ruma::{OwnedServerName, ServerName};
+use serde::{Deserialize, Serialize};
+use wade_graph::{EventHash, Graph, Slot};
+use wade_store::Batch;
+
+use super::Tracker;
+use crate::{
+    KeySearch, NeededAs, Result,
+    backlog::{Backlog, Since, is_closable},
+    cache::ReadCache,
+    engine::base::{Levels, Part},
+    state_settings::moderators_in,
+};
+
+const FIELD: &str = "backlog";
+
+/// A backlog that has not moved for this long may never do so. It then only flags the state.
+const STANDSTILL: Duration = Duration::from_mins(2);
+/// It is forgotten once its witness has not named it for this long, which is two of the longest pauses between
+/// comparisons. If the room is still taking events, it has the longer time.
+const UNNAMED: Duration = Duration::from_mins(10);
+const UNNAMED_WHILE_MOVING: Duration = Duration::from_hours(1);
+/// A server's events mostly descend from its earlier ones, so the last few stand for all.
+const MOST_PUSHED: usize = 64;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum ShownAs {
+    /// All that the witness had. Once we have that, whatever it has named before is done with.
+    Heads,
+    Pushes,
+}
+
+/// Some events that were shown, and that the room may still lack.
+struct Showing {
+    events: Vec<EventHash>,
+    since: Since,
+}
+
+/// What one witness has shown in one way. `oldest` takes no more events, so that a wait for it has an end
+/// however busy the room is.
+struct Account {
+    oldest: Showing,
+    latest: Option<Showing>,
+    moved_at: Instant,
+    named_at: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct Shown {
+    accounts: BTreeMap<(OwnedServerName, ShownAs), Account>,
+    /// Each witness's heads that cannot be had, or be used.
+    unusable: BTreeMap<OwnedServerName, BTreeSet<EventHash>>,
+    /// The latest change to each closable setting that a witness has given us.
+    settings: BTreeMap<Slot, EventHash>,
+    /// The servers with a moderator, by these levels.
+    moderators: Option<(Levels, BTreeSet<OwnedServerName>)>,
+    progress_at: Option<Instant>,
+    backlog: Backlog,
+    /// Only what is overdue is saved, so a room that keeps up writes nothing.
+    is_saved: bool,
+    has_changed: bool,
+}
+
+type Stored = Vec<((OwnedServerName, ShownAs), Vec<EventHash>)>;
+
+impl Account {
+    fn new(events: Vec<EventHash>, since: Since, now: Instant) -> Self {
+        Self { oldest: Showing { events, since }, latest: None, moved_at: now, named_at: now }
+    }
+
+    fn latest(&mut self, now: Instant) -> &mut Vec<EventHash> {
+        &mut self
+            .latest
+            .get_or_insert(Showing { events: Vec::new(), since: Since::Then(now) })
+            .events
+    }
+
+    fn showings(&mut self) -> impl Iterator<Item = &mut Showing> {
+        [&mut self.oldest].into_iter().chain(&mut self.latest)
+    }
+
+    fn stands_still_at(&self, progress_at: Option<Instant>) -> Instant {
+        let moved_at = progress_at.map_or(self.moved_at, |it| it.max(self.moved_at));
+        (moved_at + STANDSTILL).min(self.named_at + UNNAMED_WHILE_MOVING)
+    }
+
+    fn forgotten_at(&self, progress_at: Option<Instant>) -> Instant {
+        self.stands_still_at(progress_at).max(self.named_at + UNNAMED)
+    }
+}
+
+impl Shown {
+    pub(super) fn load(cache: &ReadCache, now: Instant) -> Result<Self> {
+        let stored: Stored = cache.store.room_field(cache.number, FIELD)?.unwrap_or_default();
+        let is_saved = !stored.is_empty();
+        let accounts = stored.into_iter().map(|(by, it)| (by, Account::new(it, Since::Long, now)));
+        let awaited_since = is_saved.then_some(Since::Long);
+        let backlog = Backlog { awaited_since, is_overdue: is_saved, ..Backlog::default() };
+        Ok(Self { accounts: accounts.collect(), backlog, is_saved, ..Self::default() })
+    }
+
+    pub(super) fn backlog(&self) -> &Backlog {
+        &self.backlog
+    }
+
+    pub(super) fn clear(&mut self) {
+        self.accounts.clear();
+        self.unusable.clear();
+        self.settings.clear();
+    }
+
+    pub(super) fn note_progress(&mut self, at: Instant) {
+        self.progress_at = self.progress_at.max(Some(at));
+    }
+
+    pub(super) fn set_heads(&mut self, by: &ServerName, mut heads: Vec<EventHash>, now: Instant) {
+        if let Some(unusable) = self.unusable.get_mut(by) {
+            unusable.retain(|it| heads.contains(it));
+            heads.retain(|it| !unusable.contains(it));
+        }
+        let key = (by.to_owned(), ShownAs::Heads);
+        match self.accounts.get_mut(&key) {
+            Some(account) => {
+                account.named_at = now;
+                self.has_changed |= mem::replace(account.latest(now), heads.clone()) != heads;
+            }
+            None => _ = self.accounts.insert(key, Account::new(heads, Since::Then(now), now)),
+        }
+    }
+
+    pub(super) fn give_up_heads(&mut self, by: &ServerName, heads: Vec<EventHash>) {
+        let account = self.accounts.get_mut(&(by.to_owned(), ShownAs::Heads));
+        for showing in account.into_iter().flat_map(Account::showings) {
+            for head in showing.events.extract_if(.., |it| heads.contains(it)) {
+                self.unusable.entry(by.to_owned()).or_default().insert(head);
+            }
+        }
+    }
+
+    pub(super) fn add_pushed(&mut self, by: &ServerName, event: EventHash, now: Instant) {
+        let key = (by.to_owned(), ShownAs::Pushes);
+        let Some(account) = self.accounts.get_mut(&key) else {
+            self.accounts.insert(key, Account::new(vec![event], Since::Then(now), now));
+            return;
+        };
+        if account.showings().all(|showing| !showing.events.contains(&event)) {
+            let latest = account.latest(now);
+            latest.drain(..(latest.len() + 1).saturating_sub(MOST_PUSHED));
+            latest.push(event);
+        }
+    }
+
+    pub(super) fn remove_pushed(&mut self, by: &ServerName, event: EventHash) {
+        let account = self.accounts.get_mut(&(by.to_owned(), ShownAs::Pushes));
+        account
+            .into_iter()
+            .flat_map(Account::showings)
+            .for_each(|it| it.events.retain(|&it| it != event));
+    }
+
+    pub(super) fn add_setting(&mut self, change: Option<(Slot, EventHash)>) {
+        self.settings.extend(change.filter(|(slot, _)| is_closable(*slot)));
+    }
+
+    pub(super) fn declare_overdue(&mut self) {
+        self.accounts.values_mut().for_each(|account| account.oldest.since = Since::Long);
+    }
+
+    /// When the backlog changes with nothing but time.
+    pub(super) fn moments(&self) -> impl Iterator<Item = Instant> {
+        self.accounts.values().flat_map(|it| {
+            let ends = [it.stands_still_at(self.progress_at), it.forgotten_at(self.progress_at)];
+            ends.into_iter().chain(it.oldest.since.late_at())
+        })
+    }
+}
+
+impl Part for Shown {
+    fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
+        let is_overdue = self.backlog.is_overdue;
+        let was_saved = mem::replace(&mut self.is_saved, is_overdue);
+        if is_overdue && (mem::take(&mut self.has_changed) || !was_saved) {
+            let events =
+                |it: &mut Account| it.showings().flat_map(|it| it.events.clone()).collect();
+            let accounts = self.accounts.iter_mut().map(|(by, it)| (by.clone(), events(it)));
+            batch.set_room_field(cache.number, FIELD, &Stored::from_iter(accounts));
+        } else if was_saved && !is_overdue {
+            batch.remove_room_field(cache.number, FIELD);
+        }
+    }
+}
+
+impl Tracker<'_> {
+    /// Whether `server` is the resident, or is in the room and has a moderator or was named by our user (ruling 9).
+    pub(super) fn is_witness(&mut self, server: &ServerName) -> Result<bool> {
+        let (via, is_in) = (self.base.join.via(), self.is_member(server));
+        if let Some(place) = via.iter().position(|it| it == server) {
+            return Ok(place == 0 || is_in);
+        }
+        let state = self.base.join.confirmed_state().unwrap_or(self.present.current.state());
+        let levels = self.base.levels_in(state)?;
+        if self.own.shown.moderators.as_ref().is_none_or(|(known, _)| *known != levels) {
+            let users = moderators_in(&self.base.buffer, self.base.version, state)?;
+            let servers = users.iter().map(|user| user.server_name().to_owned());
+            self.own.shown.moderators = Some((levels, servers.collect()));
+        }
+        Ok(is_in && self.own.shown.moderators.iter().any(|(_, all)| all.contains(server)))
+    }
+
+    pub(super) fn is_member(&self, server: &ServerName) -> bool {
+        self.audience.outbox.destinations().contains(server)
+    }
+
+    pub(super) fn review_shown(&mut self) -> Result<()> {
+        let (now, progress_at) = (self.own.now, self.own.shown.progress_at);
+        let mut backlog = Backlog::default();
+        for (key, account) in mem::take(&mut self.own.shown.accounts) {
+            let account = self.rest_of(account, key.1)?;
+            let Some(account) = account else { continue };
+            if now < account.stands_still_at(progress_at) {
+                let since = account.oldest.since;
+                backlog.awaited_since =
+                    Some(backlog.awaited_since.map_or(since, |it| it.min(since)));
+            }
+            backlog.is_overdue |= account.oldest.since.is_late(now);
+            self.own.shown.accounts.insert(key, account);
+        }
+        for (slot, event) in mem::take(&mut self.own.shown.settings) {
+            if backlog.awaited_since.is_some() && self.is_awaited(event)? {
+                self.own.shown.settings.insert(slot, event);
+                backlog.changed_settings.push(slot);
+            }
+        }
+        // A newcomer is flagged anyway, and much of what it lacks comes only with the state.
+        self.own.shown.backlog =
+            if self.base.join.is_partial() { Backlog::default() } else { backlog };
+        Ok(())
+    }
+
+    /// `account` without what is done with, if anything is left.
+    fn rest_of(&mut self, mut account: Account, shown_as: ShownAs) -> Result<Option<Account>> {
+        let now = self.own.now;
+        if let Some(latest) = &mut account.latest
+            && self.is_done_with(latest)?
+        {
+            if shown_as == ShownAs::Heads {
+                return Ok(None);
+            }
+            account.latest = None;
+        }
+        let is_forgotten = account.forgotten_at(self.own.shown.progress_at) <= now;
+        if !is_forgotten && !self.is_done_with(&mut account.oldest)? {
+            return Ok(Some(account));
+        }
+        self.own.shown.has_changed = true;
+        let rest = account.latest.filter(|_| !is_forgotten || shown_as == ShownAs::Pushes);
+        Ok(rest.map(|Showing { events, since }| Account::new(events, since, now)))
+    }
+
+    /// It stops at the first event that is still awaited.
+    fn is_done_with(&mut self, showing: &mut Showing) -> Result<bool> {
+        while let Some(&last) = showing.events.last() {
+            if self.is_awaited(last)? {
+                return Ok(false);
+            }
+            showing.events.pop();
+        }
+        Ok(true)
+    }
+
+    /// Whether `event` is not in the graph, and nothing says that it may never get there.
+    fn is_awaited(&mut self, event: EventHash) -> Result<bool> {
+        let (id, base) = (event.event_id(), &mut *self.base);
+        if let Some((index, meta)) = base.buffer.find_meta_of(event)? {
+            let stored = base.buffer.event(index)?;
+            let is_in_graph = base.mode().auth_result(&meta).is_some() || meta.log_index.is_some();
+            if is_in_graph || meta.fails_auth_events || base.is_boundary_event(&stored) {
+                return Ok(false);
+            }
+        }
+        let is_in_doubt = base.agenda.absent.is_cut_off(event)
+            || base.is_lost(&id)
+            || base.pending.key_search(&id) == Some(KeySearch::Failed)
+            || base.pending.overdue.contains(&event)
+            || base.buffer.passed_through.contains_key(&event);
+        let is_unwanted = base
+            .pending
+            .get(&id)
+            .is_some_and(|it| it.needed_as == NeededAs::Auth && base.is_boundary_event(&it.event));
+        Ok(!is_in_doubt && !is_unwanted)
+    }
+}

@@ -1,0 +1,70 @@
+//! Which events may not be signed on a state that is known to be old (ruling 36).
+
+use ruma::{
+    CanonicalJsonObject,
+    events::{StateEventType, TimelineEventType},
+};
+use wade_graph::{Draft, Membership, Slot, State};
+
+use crate::{Result, View};
+
+impl View {
+    /// Whether `draft` overwrites or grants anything. What only takes away goes on, so that a raid can be stopped.
+    pub(crate) fn needs_the_present(&self, draft: &Draft) -> Result<bool> {
+        let Some(slot) = draft.slot() else { return Ok(false) };
+        let is_own = draft.state_key.as_deref() == Some(draft.sender.as_str());
+        let old = self.status.state.known().event(self, slot)?;
+        let was = old.as_ref().and_then(|it| it.membership());
+        let is_changed = |slot| self.status.backlog.changed_settings.contains(&slot);
+        Ok(match draft.stated_membership() {
+            Some(Membership::Ban | Membership::Knock) => false,
+            Some(Membership::Leave) => was == Some(Membership::Ban),
+            Some(Membership::Join) => {
+                let is_open =
+                    self.is_public()? && !is_changed(Slot::of(StateEventType::RoomJoinRules));
+                was != Some(Membership::Join) && !is_open
+            }
+            Some(_) => true,
+            // Nobody else can have changed it.
+            None if is_own => false,
+            None => {
+                let old = old.and_then(|it| it.content_as()).unwrap_or_default();
+                let is_stricter = draft.state_key.as_deref() == Some("")
+                    && strictness(&draft.kind, &draft.content) > strictness(&draft.kind, &old);
+                !is_stricter || is_changed(slot)
+            }
+        })
+    }
+
+    /// Whether the slot of `draft` has changed since the state was `seen`, by another's hand and to something else.
+    pub(crate) fn would_overwrite_news(&self, draft: &Draft, seen: State) -> Result<bool> {
+        let Some(slot) = draft.slot() else { return Ok(false) };
+        let (then, now) = (seen.get(self, slot)?, self.status.state.known().event(self, slot)?);
+        if then.map(|it| it.event) == now.as_ref().map(|it| it.index) {
+            return Ok(false);
+        }
+        Ok(now.is_none_or(|now| {
+            now.sender() != draft.sender && now.content_as().as_ref() != Some(&draft.content)
+        }))
+    }
+}
+
+/// How far a setting keeps people out, if it is one of the [closable](crate::backlog::CLOSABLE).
+fn strictness(kind: &TimelineEventType, content: &CanonicalJsonObject) -> Option<usize> {
+    let (field, default, order): (_, _, &[_]) = match kind {
+        TimelineEventType::RoomJoinRules => (
+            "join_rule",
+            "invite",
+            &["public", "knock_restricted", "restricted", "knock", "invite"],
+        ),
+        TimelineEventType::RoomHistoryVisibility => {
+            ("history_visibility", "shared", &["world_readable", "shared", "invited", "joined"])
+        }
+        TimelineEventType::RoomGuestAccess => {
+            ("guest_access", "forbidden", &["can_join", "forbidden"])
+        }
+        _ => return None,
+    };
+    let value = content.get(field).and_then(|it| it.as_str()).unwrap_or(default);
+    order.iter().position(|it| *it == value)
+}
