@@ -53,7 +53,7 @@ pub struct UnappliedChange {
     pub(crate) slot: Slot,
     pub(crate) depth: u64,
     /// It is a user's own member event.
-    pub(crate) is_own: bool,
+    pub is_own: bool,
     /// The server that it claims to be from.
     pub author: OwnedServerName,
     /// The server that has given it to us.

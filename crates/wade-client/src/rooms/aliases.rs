@@ -110,12 +110,19 @@ impl Aliases {
 
     /// Makes our aliases for one room lead to another.
     pub(super) async fn move_all(&self, from: &RoomId, to: &RoomId, age: Age) -> Result<()> {
+        self.move_along(&[from.to_owned(), to.to_owned()], age).await
+    }
+
+    /// The same along a `chain` of rooms, each of which has replaced the one before.
+    pub(super) async fn move_along(&self, chain: &[OwnedRoomId], age: Age) -> Result<()> {
         let _naming = self.naming.lock().await;
         let mut batch = Batch::default();
-        batch.move_aliases(from, to);
-        batch.replace_published_room(from, to);
-        if age == Age::New {
-            batch.backdate_aliases_of(to);
+        for (from, to) in chain.iter().zip(chain.iter().skip(1)) {
+            batch.move_aliases(from, to);
+            batch.replace_published_room(from, to);
+            if age == Age::New {
+                batch.backdate_aliases_of(to);
+            }
         }
         Ok(self.store.commit(batch).await.map(drop)?)
     }

@@ -20,6 +20,7 @@ use wade_store::Store;
 use super::{
     StateWait,
     excerpts::{self, Side},
+    interim::FromState,
     no_such_event, not_in_room, require_access, settled,
 };
 use crate::{
@@ -125,7 +126,7 @@ pub(crate) async fn context(
     (store, rooms, remote, state_wait, indexer): (Store, Rooms, Remote, StateWait, Indexer),
     session: Session,
     Request { room_id, event_id, limit, filter, .. }: Request,
-) -> Result<JsonStream> {
+) -> Result<FromState<JsonStream>> {
     let room = state_wait.find_for_reader((&rooms, &remote), &room_id, &session.user_id).await?;
     require_access(&room, &session).await?;
     let hash = EventHash::of(&event_id).ok_or_else(no_such_event)?;
@@ -174,7 +175,7 @@ pub(crate) async fn context(
                 .filtered(filter, Default::default()),
         })
     });
-    Ok(stream(response.await?))
+    FromState::of(&room, async { Ok(stream(response.await?)) }).await
 }
 
 /// We know the whole state at no event from before our join, nor at any until the room has full

@@ -66,15 +66,25 @@ impl UpgradesElsewhere {
     }
 
     async fn move_on_from(&self, old: &Room) -> Result<()> {
-        // A provisional tombstone may be forged.
-        if old.status().state.is_partial() {
+        let Some(new) = self.successor_of(old).await? else { return Ok(()) };
+        let followed = old.read(|view| view.store().followed_upgrade(view.id())).await?;
+        if followed.as_deref() == Some(new.id()) {
             return Ok(());
         }
-        let Some(new) = successor_of(&self.rooms, old).await? else { return Ok(()) };
-        let followed = old.read(|view| view.store().followed_upgrade(view.id())).await?;
-        if followed.as_deref() != Some(new.id()) {
-            self.aliases.move_all(old.id(), new.id(), Age::Old).await?;
+        // A later upgrade may have been followed first, and will not be again.
+        let (mut chain, mut next) = (vec![old.id().to_owned()], Some(new));
+        while let Some(room) = next.filter(|room| chain.iter().all(|id| id != room.id())) {
+            chain.push(room.id().to_owned());
+            next = self.successor_of(&room).await?;
         }
-        Ok(())
+        self.aliases.move_along(&chain, Age::Old).await
+    }
+
+    async fn successor_of(&self, room: &Room) -> Result<Option<Room>> {
+        // A provisional tombstone may be forged.
+        match room.status().state.is_partial() {
+            true => Ok(None),
+            false => successor_of(&self.rooms, room).await,
+        }
     }
 }

@@ -56,7 +56,7 @@ async fn prove_changes(room: &Room, peer_clients: &PeerClients) -> Result<()> {
     authors.shuffle(&mut rand::rng());
     authors.sort_by_key(|(author, _)| !peer_clients.keys.sought_in_vain_for(author).is_zero());
     for (_, changes) in authors.into_iter().take(AUTHORS_IN_A_ROUND) {
-        for UnappliedChange { hash, giver, .. } in changes {
+        for UnappliedChange { hash, giver, is_own, .. } in changes {
             let source = peer_clients.source(room, giver.clone());
             match source.sighting(&hash.event_id()).await {
                 Sighting::Proven(copy) => {
@@ -64,7 +64,7 @@ async fn prove_changes(room: &Room, peer_clients: &PeerClients) -> Result<()> {
                 }
                 Sighting::BadSignature(..) => unfounded.push(*hash),
                 Sighting::Unproven(copy)
-                    if source.is_disowned(copy.claimed()).await == Some(true) =>
+                    if !is_own && source.is_disowned(copy.claimed()).await == Some(true) =>
                 {
                     unfounded.push(*hash);
                 }

@@ -5,6 +5,8 @@
 
 mod absence;
 mod backlogs;
+mod behind;
+mod flag;
 mod gaps;
 mod held_heads;
 mod holes;

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use futures_util::{StreamExt, stream};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 use wade_store::{Database, Sqlite};
@@ -377,4 +378,82 @@ async fn an_upgrade_copies_state_that_nearly_fills_an_event_and_keeps_a_ban_that
     assert_eq!(ada.content(&new, "m.room.topic").await.ok(), topic);
     let copy = ada.content(&new, &format!("m.room.member/{eve}")).await.ok();
     assert_eq!(copy, json!({ "membership": "ban" }));
+}
+
+#[tokio::test]
+async fn an_upgrade_takes_along_a_ban_and_a_demotion_that_come_while_it_copies() {
+    let hub = World::new().wade().await;
+    let (ada, bob, eve) = (hub.user("ada").await, hub.user("bob").await, hub.user("eve").await);
+    // Nothing can hold an upgrade back, so it is given more to copy until both have come before its tombstone.
+    for bans in (0..).map(|round| 256 << round) {
+        let levels = json!({ "users": { &bob.id: 50 } });
+        let options = json!({ "preset": "public_chat", "power_level_content_override": levels });
+        let old = ada.create_room(options).await;
+        let path = format!("/rooms/{old}/ban");
+        let ban =
+            |number| ada.post(&path, json!({ "user_id": format!("@spam{number}:example.org") }));
+        stream::iter(0..bans)
+            .map(ban)
+            .buffered(16)
+            .for_each(async |answer| drop(answer.ok()))
+            .await;
+        let (rooms, mut levels) =
+            (joined_rooms(&ada).await, ada.content(&old, "m.room.power_levels").await.ok());
+        levels["users"][&bob.id] = 0.into();
+        let moderate = async {
+            while joined_rooms(&ada).await == rooms {}
+            tokio::join!(
+                ada.act(&old, "ban", &eve),
+                ada.set_state(&old, "m.room.power_levels", levels)
+            )
+        };
+
+        let (new, (ban, demotion)) = tokio::join!(upgrade(&ada, &old, "12"), moderate);
+
+        ban.ok();
+        let last = &ada.get(&format!("/rooms/{old}/messages?dir=b&limit=2")).await.ok()["chunk"];
+        if last[1]["type"] == "m.room.tombstone" && last[0]["event_id"] != demotion {
+            eve.try_join(&new, hub.name()).await.refused(403, "M_FORBIDDEN");
+            for room in [&old, &new] {
+                assert_eq!(
+                    ada.content(room, "m.room.power_levels").await.ok()["users"][&bob.id],
+                    0
+                );
+            }
+            return;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_second_upgrade_with_other_creators_is_refused() {
+    let hub = World::new().wade().await;
+    let (ada, bob) = (hub.user("ada").await, hub.user("bob").await);
+    let old = ada.create_public_room().await;
+    upgrade(&ada, &old, "12").await;
+    let again = json!({ "new_version": "12", "additional_creators": [bob.id] });
+    ada.post(&format!("/rooms/{old}/upgrade"), again).await.refused(400, "M_BAD_STATE");
+}
+
+#[tokio::test]
+async fn our_alias_goes_to_the_last_room_though_the_second_upgrade_was_followed_first() {
+    let hub = World::new().wade().await;
+    let ada = hub.user("ada").await;
+    let mut rooms = vec![ada.create_public_room().await];
+    for earlier in 0..2 {
+        let creation = json!({ "predecessor": { "room_id": rooms[earlier] } });
+        rooms.push(ada.create_room(json!({ "creation_content": creation })).await);
+    }
+    for replaced in [1, 0] {
+        let alias = format!("/directory/room/{}", escape(&format!("#{replaced}:{}", hub.name())));
+        ada.put(&alias, json!({ "room_id": rooms[replaced] })).await.ok();
+        let tombstone = json!({ "body": "Moved", "replacement_room": rooms[replaced + 1] });
+
+        ada.set_state(&rooms[replaced], "m.room.tombstone", tombstone).await;
+
+        let moved_to = async || {
+            Some(ada.get(&alias).await.text("room_id")).filter(|it| *it != rooms[replaced])
+        };
+        assert_eq!(eventually("the alias moves", moved_to).await, rooms[2]);
+    }
 }

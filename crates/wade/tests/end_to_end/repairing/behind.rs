@@ -1,0 +1,224 @@
+//! What overwrites or grants waits for the backlog that is known (ruling 36).
+//!
+//! In each story a server comes back, hears its witness's heads, and is kept from fetching them until the story lets it.
+
+use serde_json::{Value, json};
+
+use super::Member;
+use crate::{
+    harness::{Answer, Puppet, Speaks, User, World, escape, eventually},
+    joining::{Pen, converge, has_membership, is_interim, pdu, push, until_unflagged},
+};
+
+/// The requests by which a server fills a gap.
+const FILLING: [&str; 6] =
+    [".missed/", ".present/", "/get_missing_events/", "/event/", "/state", "/backfill/"];
+const LEVELS: &str = "m.room.power_levels";
+const CATCHING_UP: &str = "ORG.RIVERBENDCOMMONS.CATCHING_UP";
+
+/// The users of `hub` and `home` are both admins. Bob is a member on `home`.
+pub(super) struct Scene {
+    pub world: World,
+    pub room: String,
+    pub hub: Member,
+    pub home: Member,
+    pub bob: User,
+}
+
+impl Scene {
+    pub(super) async fn new(wait_s: u16) -> Self {
+        let world = World::new();
+        let (mut server, gate) = world.behind_a_gate(Speaks::Wade);
+        server.set("rooms.partial_state_wait_s", wait_s).start().await;
+        let (hub, home) = tokio::join!(Member::new(&world, Speaks::Wade), Member::of(server, gate));
+        let levels = json!({ "users": { &home.user.id: 150 } });
+        let options = json!({
+            "preset": "public_chat", "room_version": "12", "power_level_content_override": levels,
+        });
+        let (room, bob) = (hub.user.create_room(options).await, home.server.user("bob").await);
+        home.user.join(&room, hub.name()).await;
+        until_unflagged(&home.user, &room).await;
+        bob.join(&room, hub.name()).await;
+        converge(&home.user, &hub.user, &room).await;
+        Self { world, room, hub, home, bob }
+    }
+
+    pub(super) async fn night_falls(&mut self) {
+        converge(&self.home.user, &self.hub.user, &self.room).await;
+        self.home.server.stop().await;
+        self.home.gate.hold("/send/");
+        FILLING.iter().for_each(|request| self.hub.gate.hold(request));
+    }
+
+    /// Returns once `home` has heard the hub's heads.
+    pub(super) async fn morning(&mut self) {
+        self.hub.user.say(&self.room, "Good morning").await;
+        self.home.server.start().await;
+        let knows = async || is_interim(&self.home.user, &self.room).await.then_some(());
+        eventually("it says that it is behind", knows).await;
+    }
+
+    pub(super) fn let_the_gap_fill(&self) {
+        self.hub.gate.release();
+        self.home.gate.release();
+    }
+
+    async fn put(&self, key: &str, content: Value) -> Answer {
+        self.home.user.put(&format!("/rooms/{}/state/{key}", self.room), content).await
+    }
+
+    /// The levels as `editor` is given them, with one more moderator.
+    async fn levels_with(&self, editor: &User, name: &str) -> Value {
+        let mut levels = editor.content(&self.room, LEVELS).await.ok();
+        levels["users"][format!("@{name}:example.org")] = 50.into();
+        levels
+    }
+
+    async fn bea_is_promoted_at_night(&mut self) {
+        self.night_falls().await;
+        let levels = self.levels_with(&self.hub.user, "bea").await;
+        self.hub.user.set_state(&self.room, LEVELS, levels).await;
+        self.morning().await;
+    }
+}
+
+/// As real ones do, the client ignores the flag, and repeats a request that got 503.
+#[tokio::test]
+async fn an_edit_of_the_evenings_levels_is_refused_however_often_it_is_repeated() {
+    let mut scene = Scene::new(0).await;
+    scene.bea_is_promoted_at_night().await;
+    let Scene { hub, home, room, .. } = &scene;
+    let stale = scene.levels_with(&home.user, "cy").await;
+    scene.put(LEVELS, stale.clone()).await.refused(503, CATCHING_UP);
+
+    scene.let_the_gap_fill();
+    until_unflagged(&home.user, room).await;
+
+    scene.put(LEVELS, stale).await.refused(409, "M_UNKNOWN");
+    scene.put(LEVELS, scene.levels_with(&home.user, "cy").await).await.ok();
+    converge(&home.user, &hub.user, room).await;
+    let users = &hub.user.content(room, LEVELS).await.ok()["users"];
+    assert_eq!([&users["@bea:example.org"], &users["@cy:example.org"]], [50, 50]);
+}
+
+#[tokio::test]
+async fn a_change_of_a_slot_that_the_night_left_alone_is_signed_when_the_gap_is_full() {
+    let mut scene = Scene::new(100).await;
+    scene.bea_is_promoted_at_night().await;
+    let Scene { home, room, .. } = &scene;
+
+    let fill = async {
+        home.user.say(room, "Anybody here?").await;
+        scene.let_the_gap_fill();
+    };
+    let (topic, ()) = tokio::join!(scene.put("m.room.topic", json!({ "topic": "Lathes" })), fill);
+
+    topic.ok();
+    assert_eq!(home.user.content(room, LEVELS).await.ok()["users"]["@bea:example.org"], 50);
+}
+
+#[tokio::test]
+async fn behind_a_backlog_nothing_is_granted_and_a_raid_can_still_be_stopped() {
+    let mut scene = Scene::new(0).await;
+    let [cy, eve, guest] = ["cy", "eve", "guest"].map(|name| scene.home.server.user(name));
+    let ((cy, eve, guest), stranger) =
+        (tokio::join!(cy, eve, guest), Puppet::new(&scene.world).await);
+    scene.home.user.act(&scene.room, "ban", &eve).await.ok();
+    scene.home.user.act(&scene.room, "invite", &guest).await.ok();
+    scene.night_falls().await;
+    scene.morning().await;
+    let Scene { home, room, bob, .. } = &scene;
+    let admin = &home.user;
+
+    let message = bob.say(room, "Spam").await;
+    admin.put(&format!("/rooms/{room}/redact/{}/1", escape(&message)), json!({})).await.ok();
+    cy.join(room, home.name()).await;
+    admin.act(room, "kick", &cy).await.ok();
+    admin.act(room, "ban", bob).await.ok();
+    scene.put("m.room.join_rules", json!({ "join_rule": "invite" })).await.ok();
+    scene.put("m.room.history_visibility", json!({ "history_visibility": "joined" })).await.ok();
+
+    let upgrade = format!("/rooms/{room}/upgrade");
+    let refusals = tokio::join!(
+        scene.put("m.room.topic", json!({ "topic": "Lathes" })),
+        scene.put("m.room.join_rules", json!({ "join_rule": "public" })),
+        scene.put("m.room.server_acl", json!({ "allow": ["*"] })),
+        admin.act(room, "unban", &eve),
+        admin.act(room, "invite", &cy),
+        admin.post(&upgrade, json!({ "new_version": "12" })),
+        guest.try_join(room, home.name()),
+        stranger.make_join(room, home.name()),
+    );
+    for refusal in <[Answer; 8]>::from(refusals) {
+        refusal.refused(503, CATCHING_UP);
+    }
+    admin.post(&format!("/rooms/{room}/leave"), json!({})).await.ok();
+}
+
+#[tokio::test]
+async fn a_room_that_is_behind_vouches_for_nobody_whom_the_night_has_banned() {
+    let mut scene = Scene::new(0).await;
+    let allow = json!([{ "type": "m.room_membership", "room_id": scene.room }]);
+    let rules = json!({ "join_rule": "restricted", "allow": allow });
+    let rules = json!([{ "type": "m.room.join_rules", "content": rules }]);
+    let private = scene.home.user.create_room(json!({ "initial_state": rules })).await;
+    scene.night_falls().await;
+    scene.hub.user.act(&scene.room, "ban", &scene.bob).await.ok();
+    scene.morning().await;
+    let Scene { home, room, bob, .. } = &scene;
+
+    bob.try_join(&private, home.name()).await.refused(503, CATCHING_UP);
+
+    scene.let_the_gap_fill();
+    has_membership(&home.user, room, bob, "ban").await;
+    until_unflagged(&home.user, room).await;
+    bob.try_join(&private, home.name()).await.refused(403, "M_FORBIDDEN");
+}
+
+#[tokio::test]
+async fn what_a_witness_has_pushed_holds_up_changes_and_what_a_mere_member_has_pushed_does_not() {
+    let scene = Scene::new(0).await;
+    let Scene { world, hub, home, room, .. } = &scene;
+    let member = Puppet::new(world).await;
+    let pen = Pen::of(&member, &hub.server, &hub.user, room).await;
+    let (witness, identity) = (Puppet::in_place_of(world, &hub.server), hub.server.identity());
+    let hubs_pen = Pen::forging(&identity, &hub.user.id, &hub.user, room).await;
+    let last = hub.user.say(room, "Hello").await;
+    home.gets(room, &last).await;
+    FILLING.iter().for_each(|request| hub.gate.hold(request));
+    let topic = |text: &str| scene.put("m.room.topic", json!({ "topic": text }));
+
+    // The first is near enough to be pending, and the second is spooled.
+    for depth in [20, 100_000] {
+        let pen = pen.clone().at_depth(depth);
+        let message = pen.message("Later", pen.message("Withheld", &last).id().as_str());
+        push(&member, &home.server, &[pdu(&message)]).await.ok();
+    }
+    topic("Lathes").await.ok();
+
+    let parent = hubs_pen.message("On its way", &last);
+    push(&witness, &home.server, &[pdu(&hubs_pen.message("Later", parent.id().as_str()))])
+        .await
+        .ok();
+    topic("Drills").await.refused(503, CATCHING_UP);
+
+    push(&witness, &home.server, &[pdu(&parent)]).await.ok();
+    eventually("it is signed", async || (topic("Drills").await.status == 200).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_gap_is_filled_by_the_standard_requests_if_it_cannot_be_pulled() {
+    let mut scene = Scene::new(0).await;
+    scene.home.server.set("federation.long_gap", 5);
+    scene.night_falls().await;
+    scene.hub.user.act(&scene.room, "ban", &scene.bob).await.ok();
+    for _ in 0..30 {
+        scene.hub.user.say(&scene.room, "Missed").await;
+    }
+    scene.hub.gate.release();
+    scene.hub.gate.answer_some(|request| request.contains(".missed/").then_some((502, "{}")));
+
+    scene.home.server.start().await;
+
+    has_membership(&scene.home.user, &scene.room, &scene.bob, "ban").await;
+}
