@@ -18,6 +18,8 @@ pub enum Interim {
     UncheckedAuthEvent,
     /// An event from outside the room would change it, and the servers on its side may count that.
     Contested,
+    /// A branch from before our join would change it, and is yet to be merged.
+    UncountedHead,
     /// A change of state is held up until an earlier state has been told or resolved.
     ChangeWaiting,
     /// An event counts without a parent that we hold, and that may yet get a state.
@@ -81,6 +83,7 @@ impl Status {
             (Interim::Unsteady, !self.is_steady),
             (Interim::UncheckedAuthEvent, self.checks_auth_events),
             (Interim::Contested, self.is_contested),
+            (Interim::UncountedHead, self.has_uncounted_change),
             (Interim::ChangeWaiting, self.has_changes_waiting),
             (Interim::UnplacedParent, self.has_unplaced_parent),
             (Interim::ForgoneEvent, !self.forgone.is_empty()),

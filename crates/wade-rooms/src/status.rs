@@ -134,6 +134,8 @@ pub struct Status {
     pub(crate) checks_auth_events: bool,
     /// A tip that is set aside would change the state.
     pub(crate) is_contested: bool,
+    /// So would one of the [`uncounted_heads`](Self::uncounted_heads).
+    pub(crate) has_uncounted_change: bool,
     /// A change of state since our join is held up until an earlier state has been told or resolved.
     pub(crate) has_changes_waiting: bool,
     pub backlog: crate::Backlog,

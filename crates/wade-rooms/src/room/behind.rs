@@ -99,6 +99,11 @@ impl Room {
         self.writer.call(move |engine| engine.unapplied().review_keyless(&unfounded)).await
     }
 
+    /// Says that these `tips` are ancestors of our heads or would change nothing, so that they flag the state no longer.
+    pub async fn dismiss_tips(&self, tips: Vec<EventHash>) -> Result<()> {
+        self.update(move |engine| engine.unapplied().dismiss_tips(&tips)).await
+    }
+
     /// Flags the state at once for whatever the witnesses have shown and the room still lacks.
     pub async fn declare_backlog(&self) -> Result<()> {
         let behind = self.behind.clone();

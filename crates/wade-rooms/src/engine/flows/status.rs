@@ -93,6 +93,8 @@ impl Engine {
             cut_off: self.base.agenda.absent.count_cut_off(),
             checks_auth_events: self.base.checks_auth_events(),
             is_contested: self.heads.outsiders.contest_the_state(),
+            has_uncounted_change: self.heads.outsiders.would_merge_change
+                && self.present.heads.uncounted().next().is_some(),
             state_epoch: self.base.agenda.merges.epoch,
             reference_state: self.base.join.last_supplied().unwrap_or(self.present.current.state()),
             confirmed_state: self

@@ -322,6 +322,9 @@ impl Engine {
         }
         if is_news {
             self.heads().add_tip_if_waiting(&copy)?;
+            if self.base.pending.get(id).is_none() {
+                self.unapplied().note_taken(&copy, &origin)?;
+            }
         }
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! The members' changes of state that wait: pending, shelved, spooled, or without a key.
+//! The members' changes of state that wait: pending, shelved, spooled, without a key, or on a branch from before our join.
 
 use std::{
     collections::{BTreeMap, HashSet, VecDeque},
@@ -22,6 +22,7 @@ use crate::{
 const MOST_KEYLESS: usize = 1024;
 /// Behind one that waits for good, the others are looked at whenever they have doubled and are this many.
 const FEW: usize = 64;
+const MOST_BEFORE_OUR_JOIN: usize = 64;
 
 pub(super) struct Changes {
     /// Those that were pending when they were last looked at, oldest first. A restart finds them again.
@@ -32,12 +33,14 @@ pub(super) struct Changes {
     spooled: Saved<Option<UnappliedChange>>,
     spooled_since: Since,
     keyless: Saved<Arc<Vec<UnappliedChange>>>,
+    /// The tips from before our join that are changes, until they are known to be its ancestors or to change nothing.
+    before_our_join: Saved<Vec<UnappliedChange>>,
     doubtful_tellers: Saved<Arc<BTreeMap<OwnedServerName, u64>>>,
     has_a_late_one: bool,
 }
 
 impl_part!(Changes {
-    parts: [spooled, keyless, doubtful_tellers],
+    parts: [spooled, keyless, before_our_join, doubtful_tellers],
     rest: [pending, listed, after_last_sweep, spooled_since, has_a_late_one],
 });
 
@@ -48,6 +51,7 @@ impl Changes {
         let (pending, listed, after_last_sweep) = Default::default();
         let (spooled_since, has_a_late_one) =
             (Since::Long, spooled.is_some() || !keyless.is_empty());
+        let before_our_join = Saved::load(cache, "changes before our join")?;
         let doubtful_tellers = Saved::load(cache, "doubtful tellers")?;
         Ok(Self {
             pending,
@@ -56,6 +60,7 @@ impl Changes {
             spooled,
             spooled_since,
             keyless,
+            before_our_join,
             doubtful_tellers,
             has_a_late_one,
         })
@@ -77,6 +82,9 @@ impl Changes {
         self.pending.clear();
         self.listed.clear();
         // Asking first spares us saving what has not changed.
+        if !self.before_our_join.is_empty() {
+            self.before_our_join.clear();
+        }
         if self.spooled.is_some() || !self.keyless.is_empty() || !self.doubtful_tellers.is_empty() {
             (*self.spooled, *self.keyless, *self.doubtful_tellers) = Default::default();
         }
@@ -99,6 +107,27 @@ impl Tracker<'_> {
         {
             let change = UnappliedChange::of(event, origin);
             self.own.changes.pending.extend(change.map(|it| (it, Since::Then(self.own.now))));
+        }
+    }
+
+    /// `event` has come as news, and is no longer pending.
+    pub(crate) fn note_taken(&mut self, event: &Pdu, origin: &ServerName) -> Result<()> {
+        if event.state_key().is_some()
+            && self.base.is_boundary_event(event)
+            && self.own.changes.before_our_join.len() < MOST_BEFORE_OUR_JOIN
+            && let Some(change) = UnappliedChange::of(event, origin)
+            && self.is_uncounted_tip(&change)?
+        {
+            self.own.changes.before_our_join.push(change);
+        }
+        Ok(())
+    }
+
+    /// See [`crate::Room::dismiss_tips`].
+    pub(crate) fn dismiss_tips(&mut self, tips: &[EventHash]) {
+        let changes = &mut self.own.changes.before_our_join;
+        if changes.iter().any(|it| tips.contains(&it.hash)) {
+            changes.retain(|it| !tips.contains(&it.hash));
         }
     }
 
@@ -186,10 +215,26 @@ impl Tracker<'_> {
         {
             self.review_keyless(&[])?;
         }
+        while let Some(last) = self.own.changes.before_our_join.last().cloned()
+            && !self.is_uncounted_tip(&last)?
+        {
+            self.own.changes.before_our_join.pop();
+        }
         let (changes, now) = (&mut self.own.changes, self.own.now);
-        changes.has_a_late_one =
-            !changes.keyless.is_empty() || changes.waits().any(|since| since.is_late(now));
+        changes.has_a_late_one = !changes.keyless.is_empty()
+            || !changes.before_our_join.is_empty()
+            || changes.waits().any(|since| since.is_late(now));
         Ok(())
+    }
+
+    fn is_uncounted_tip(&mut self, change: &UnappliedChange) -> Result<bool> {
+        let entry = self.present.current.state().get(&self.base.buffer, change.slot)?;
+        let meta = self.base.buffer.find_meta_of(change.hash)?;
+        Ok(self.base.agenda.tips.lasting().server_of(change.hash).is_some()
+            && self.is_member(&change.author)
+            && meta.is_some_and(|(_, meta)| !meta.is_rejected())
+            && entry.is_none_or(|it| it.hash != change.hash)
+            && !(change.is_own && self.is_replaced(change)?))
     }
 
     fn has_been_given(&mut self, event: EventHash) -> Result<bool> {

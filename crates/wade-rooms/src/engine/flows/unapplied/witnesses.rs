@@ -20,7 +20,7 @@ use crate::{
     state_settings::moderators_in,
 };
 
-const FIELD: &str = "backlog";
+const FIELD: &str = "what witnesses have shown";
 
 /// A backlog that has not moved for this long may never do so. It then only flags the state.
 const STANDSTILL: Duration = Duration::from_mins(2);
