@@ -122,3 +122,28 @@ async fn a_keyless_change_that_a_member_pushes_is_flagged_and_a_strangers_is_not
     ada.post(&format!("/rooms/{room}/ban"), ban).await.ok();
     until_unflagged(&ada, &room).await;
 }
+
+#[tokio::test]
+async fn a_change_from_before_our_join_that_nothing_cites_is_flagged_until_it_counts() {
+    let world = World::new();
+    let (hub, newcomer, member) = tokio::join!(world.wade(), world.wade(), Puppet::new(&world));
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let pen = Pen::of(&member, &hub, &ada, &room).await.citing_join_rules(&ada).await;
+    let (name, fork) = (member.user().to_string(), ada.say(&room, "Hello").await);
+    let content = json!({ "membership": "join", "displayname": "From the side" });
+    let change = pen.at_depth(14).event("m.room.member", Some(&name), content, &fork);
+    for _ in 0..20 {
+        ada.say(&room, "Meanwhile").await;
+    }
+    bob.join(&room, hub.name()).await;
+    until_unflagged(&bob, &room).await;
+
+    push(&member, &newcomer, &[pdu(&change)]).await.ok();
+
+    until_flagged(&bob, &room).await;
+    push(&member, &hub, &[pdu(&change)]).await.ok();
+    ada.say(&room, "Merged").await;
+    until_unflagged(&bob, &room).await;
+    let member = bob.content(&room, &format!("m.room.member/{name}")).await;
+    assert_eq!(member.text("displayname"), "From the side");
+}

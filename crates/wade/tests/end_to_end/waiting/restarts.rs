@@ -26,9 +26,12 @@ async fn a_send_does_not_wait_for_a_backlog_in_which_nothing_is_ours() {
     ada.sees(&room, &bob.say(&room, "I am back").await).await;
 
     // Had it waited until its requests failed, it would say that no peer confirmed its heads.
-    home.logs("caught up").await;
+    home.logs("a peer has confirmed our heads").await;
+    bob.say(&room, "What have I missed?").await;
+    assert!(!home.log().contains("caught up"));
     [&gate, &homes_gate].into_iter().for_each(|gate| gate.release());
     bob.sees(&room, &missed).await;
+    home.logs("caught up").await;
 }
 
 #[tokio::test]
