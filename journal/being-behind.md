@@ -28,7 +28,6 @@ None of these was built.
 | Keep the room shut until it is level | A moderator could not stop a raid, and nobody could speak for minutes. |
 | Wait for all that we have acknowledged | A member could hold up every change with one invented parent. Whoever can change levels or settings is a witness anyway. |
 | Flag at once for any head that a witness names | In a busy room some head is always on its way, so the flag would never fall. |
-| Let a stricter ACL go on | An ACL is edited like the levels, so a stale one drops the night's denials. |
 | Attest members' own keyless changes, as those that use power are | That takes a witness which serves the event, and a resident that lacks the key has none. An attested leave also keeps its user from reading, which a member could forge. |
 | Make the tombstone conditional on the copied state | Any member who may send some state could starve the upgrade. |
 
@@ -36,9 +35,11 @@ None of these was built.
 
 - I first took a deeper entry in a slot to have replaced a waiting change. A raider's new name would then have ended the flag for his own ban.
 - I first flagged any keyless event that a member gave us. But a member may forge a moderator's ban, and that must change nothing. It now takes a witness, unless the member could have signed its like under a name of its own.
+- I first had every ACL wait, since a stale one drops the night's denials. An older test then showed that a witness which withholds its heads could not be denied.
 
 ## What is left
 
+- A stricter setting goes on unless its slot is known to have changed. So it can still replace a change of the night that we have not seen, such as a further denial in the ACL.
 - A client that reads the levels behind a backlog, and writes only after the gap is full, is not refused. It has been sent the new levels by then, as in any race between two moderators.
 - The memory of refused edits does not outlast a restart.
 - The searches and the spool still go by their own timers for being behind.

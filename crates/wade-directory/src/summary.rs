@@ -11,7 +11,7 @@ use wade_graph::{HistoryVisibility, Membership, Prefix};
 use wade_http::Result;
 use wade_rooms::View;
 
-use crate::{Directory, Hierarchy, children::json_bytes};
+use crate::{Directory, children::json_bytes};
 
 #[derive(Clone, Debug)]
 pub struct Summary {
@@ -112,23 +112,6 @@ fn join_rule(content: &Value) -> JoinRuleSummary {
 }
 
 impl Directory {
-    /// `found`, if `asker` may preview it, or else what the server that has invited them says of the room.
-    pub(crate) async fn previewable(
-        &self,
-        asker: &Asker,
-        found: Option<Hierarchy>,
-        suggested_only: bool,
-    ) -> Result<Option<Hierarchy>> {
-        let Some(found) = found else { return Ok(None) };
-        let summary = &found.room.summary;
-        if self.may_preview(asker, summary).await? {
-            return Ok(Some(found));
-        }
-        let id = &summary.room.room_id;
-        let inviter = Vec::from_iter(self.outside_inviter(asker, id).await?);
-        Ok(self.ask_about(id, &inviter, suggested_only).await)
-    }
-
     /// A room may be previewed by whoever could read it, join it or knock on it, and by those who
     /// are in it or invited (Client-Server API, "Room Summaries").
     pub(crate) async fn may_preview(&self, asker: &Asker, summary: &Summary) -> Result<bool> {
@@ -156,7 +139,11 @@ impl Directory {
         match asker.clone() {
             Asker::Anonymous => Ok(None),
             Asker::User(user) => {
-                let (is_live, id) = (self.live_room(id).is_some(), id.to_owned());
+                let (room, id) = (self.live_room(id), id.to_owned());
+                if room.as_ref().is_some_and(|room| room.is_held(&user)) {
+                    return Ok(None);
+                }
+                let is_live = room.is_some();
                 let record = self.store.read(move |store| store.membership(&user, &id)).await?;
                 // Anybody can send an invite. It opens a room that we are in once the room has it.
                 let record = record.filter(|record| !is_live || record.outside.is_none());
@@ -166,8 +153,11 @@ impl Directory {
                 // A join that was accepted under partial state may be false, and opens nothing.
                 let room = self.live_room(id).filter(|room| !room.status().state.is_partial());
                 let Some(room) = room else { return Ok(None) };
-                let on_server = room.read(move |view| view.status().state.known_on(view, &server));
-                let members = on_server.await?;
+                let on_server = room.read(move |view| match view.restricts_server(&server)? {
+                    true => Ok(None),
+                    false => view.status().state.known_on(view, &server).map(Some),
+                });
+                let Some(members) = on_server.await? else { return Ok(None) };
                 let invited = (members.invited > 0).then_some(Membership::Invite);
                 Ok((members.joined > 0).then_some(Membership::Join).or(invited))
             }

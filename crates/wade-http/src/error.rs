@@ -170,6 +170,7 @@ impl From<wade_rooms::Error> for MatrixError {
                 later("ORG.RIVERBENDCOMMONS.CATCHING_UP".into(), error)
             }
             Error::Outdated => Self::new(StatusCode::CONFLICT, ErrorCode::Unknown, error),
+            Error::Restricted => later("ORG.RIVERBENDCOMMONS.RESTRICTED".into(), error),
             Error::Lacks(_) | Error::Busy | Error::ClockWentBack | Error::UnfetchedAbsence => {
                 later(ErrorCode::Unknown, error)
             }

@@ -28,7 +28,8 @@ pub(crate) enum Since {
 }
 
 /// The settings that a moderator may make stricter on an old state.
-pub(crate) const CLOSABLE: [StateEventType; 3] = [
+pub(crate) const CLOSABLE: [StateEventType; 4] = [
+    StateEventType::RoomServerAcl,
     StateEventType::RoomJoinRules,
     StateEventType::RoomHistoryVisibility,
     StateEventType::RoomGuestAccess,

@@ -20,7 +20,7 @@ use super::{
     presence::PresenceUpdate,
     receipts::{self, ReceiptsUpdate},
     recounts,
-    response::{BasicEvent, Events, Extras, NextBatch, Preview, Response, Sections},
+    response::{BasicEvent, Events, Extras, Preview, Response, Sections},
     sent_members::SentMembers,
     typing,
     update::{JoinedUpdate, RoomUpdate, has_moved},
@@ -36,7 +36,7 @@ pub(super) fn answer(
     sent: &mut SentMembers,
 ) -> Result<Response> {
     let (user, since, changed) = (&ask.session.user_id, ask.position(), &snapshot.changed);
-    let is_joined = |id: &RoomId| snapshot.rooms.by_id.get(id).is_some_and(UserRoom::is_joined);
+    let is_joined = |id: &RoomId| snapshot.rooms.by_id.get(id).is_some_and(UserRoom::is_admitted);
     // A client may have account data from the lost time, which all that we have replaces.
     let of_user = if ask.is_lost() { Kinds::ALL } else { changed.user };
     let answer = Answer {
@@ -54,13 +54,7 @@ pub(super) fn answer(
             is_joined,
         )?,
     };
-    let mut flagged = ask.flagged.clone();
-    let mut updates = answer.updates(flagged.take_ended(&snapshot.rooms), sent)?;
-    for (_, update) in &updates {
-        if let RoomUpdate::Joined(joined) = update {
-            flagged.set(joined.view.number(), joined.entry.interim_state);
-        }
-    }
+    let mut updates = answer.updates(sent)?;
     answer.add_unread_counts(&mut updates)?;
     let owes_memberships = updates.iter().any(|(_, it)| matches!(it, RoomUpdate::LeftMeanwhile(_)));
     let mut presence = PresenceUpdate::new(&sources.presence, snapshot, ask);
@@ -94,7 +88,7 @@ pub(super) fn answer(
         },
     };
     Ok(Response {
-        next_batch: NextBatch { since: since_now, flagged },
+        next_batch: since_now,
         is_lost: ask.is_lost(),
         account_data: filtered(account_data.global, filter.types.as_deref(), &filter.not_types),
         presence: presence.map(|presence| presence.events(ask, &ignored)).unwrap_or_default(),
@@ -159,11 +153,9 @@ impl<'a> Answer<'a> {
         })
     }
 
-    /// The rooms that are `unflagged` get an entry in any case.
-    fn updates(&self, unflagged: Vec<&'a RoomId>, sent: &mut SentMembers) -> Result<Updates<'a>> {
+    fn updates(&self, sent: &mut SentMembers) -> Result<Updates<'a>> {
         let (notifications, Ask { session, since, .. }) = (&self.sources.notifications, self.ask);
         let mut due = recounts::rooms(notifications, self.snapshot, &session.user_id, *since)?;
-        due.extend(unflagged);
         let rooms = self.rooms_to_visit(&due);
         due.extend(self.recounted(&rooms)?);
         let visit = |room: &'a UserRoom| -> Result<_> {
@@ -176,7 +168,7 @@ impl<'a> Answer<'a> {
             }
             let is_behind = ask.is_lost() || ask.position() != self.ask.position();
             let extras = |is_new| {
-                let mut extras = self.extras(id, is_new || is_behind)?;
+                let mut extras = self.extras(room, is_new || is_behind)?;
                 extras.is_due |= due.contains(id);
                 Ok(extras)
             };
@@ -191,7 +183,10 @@ impl<'a> Answer<'a> {
         Ok(visited.into_iter().flatten().map(keep_sent).collect())
     }
 
-    fn extras(&self, id: &RoomId, is_new: bool) -> Result<Extras> {
+    fn extras(&self, room: &UserRoom, is_new: bool) -> Result<Extras> {
+        let (id, is_admitted) = (&*room.record.room_id, room.is_admitted());
+        // A held room seems to be behind at each sync.
+        let is_new = is_new && (is_admitted || self.ask.since.is_none());
         let (store, user, filter) = (self.store, &self.ask.session.user_id, &self.ask.filter.room);
         let (account_data, mut receipts) = match is_new {
             true => {
@@ -199,13 +194,16 @@ impl<'a> Answer<'a> {
             }
             false => (self.account_data.changes_in(id), self.receipts.changes_in(id)),
         };
-        receipts.retain(|receipt| !self.ignored.contains(&receipt.user_id));
+        receipts.retain(|it| {
+            !self.ignored.contains(&it.user_id) && (is_admitted || it.user_id == *user)
+        });
         let receipts =
             self.sources.receipts.without_invented(receipts, self.snapshot.now.position)?;
         let has_new_counts = self.account_data.changes_counts()
             || receipts.iter().any(|receipt| receipt.user_id == *user);
         let changed = self.snapshot.changed.in_room(id);
         let typing = typing::event(&self.sources.typing, id, changed, is_new, &self.ignored);
+        let typing = typing.filter(|_| is_admitted);
         let ephemeral =
             typing.into_iter().chain(receipts::events(receipts).into_iter().flatten()).collect();
         Ok(Extras {

@@ -17,7 +17,7 @@ use wade_store::{Store, StreamPosition, change_index::Cursor};
 use super::required_state::RequiredState;
 use crate::{
     filters::Filters,
-    reading::{Flagged, Format, Since, Unsent},
+    reading::{Format, Since, Unsent},
     session::Session,
 };
 
@@ -34,7 +34,6 @@ pub(super) struct Ask {
     /// As in [`Since`].
     pub lazy_until: Option<StreamPosition>,
     pub unsent: Unsent,
-    pub flagged: Flagged,
     /// Where a sliding sync stood when we forgot what it had been sent. It may have the room from then.
     pub forgotten_at: Option<StreamPosition>,
     /// Where a sliding sync went past a withdrawal in the room without being told of it.
@@ -109,7 +108,6 @@ impl Ask {
             latest_date: token.map_or(0, |it| it.latest_date),
             lazy_until: token.and_then(|it| it.lazy_until),
             unsent,
-            flagged: Flagged::split_off(request.since.as_deref().unwrap_or_default()).1,
             forgotten_at: None,
             untold_after: None,
             expands_timeline: false,
@@ -146,7 +144,6 @@ impl Ask {
             latest_date: 0,
             lazy_until: None,
             unsent: Unsent::default(),
-            flagged: Flagged::default(),
             forgotten_at: None,
             untold_after: None,
             expands_timeline: false,

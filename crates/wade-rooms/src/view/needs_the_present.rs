@@ -1,5 +1,7 @@
 //! Which events may not be signed on a state that is known to be old (ruling 36).
 
+use std::collections::BTreeSet;
+
 use ruma::{
     CanonicalJsonObject,
     events::{StateEventType, TimelineEventType},
@@ -29,8 +31,8 @@ impl View {
             None if is_own => false,
             None => {
                 let old = old.and_then(|it| it.content_as()).unwrap_or_default();
-                let is_stricter = draft.state_key.as_deref() == Some("")
-                    && strictness(&draft.kind, &draft.content) > strictness(&draft.kind, &old);
+                let is_stricter =
+                    draft.state_key.as_deref() == Some("") && is_stricter(draft, &old);
                 !is_stricter || is_changed(slot)
             }
         })
@@ -49,7 +51,25 @@ impl View {
     }
 }
 
-/// How far a setting keeps people out, if it is one of the [closable](crate::backlog::CLOSABLE).
+/// Whether `draft` is one of the [closable](crate::backlog::CLOSABLE) settings, and lets in only some of those whom `old` does.
+fn is_stricter(draft: &Draft, old: &CanonicalJsonObject) -> bool {
+    if draft.kind != TimelineEventType::RoomServerAcl {
+        return strictness(&draft.kind, &draft.content) > strictness(&draft.kind, old);
+    }
+    let list = |acl: &CanonicalJsonObject, field| {
+        let entries = acl.get(field).and_then(|it| it.as_array()).into_iter().flatten();
+        BTreeSet::from_iter(entries.filter_map(|it| it.as_str()).map(str::to_owned))
+    };
+    let allows_ips =
+        |acl: &CanonicalJsonObject| acl.get("allow_ip_literals") != Some(&false.into());
+    let (new, allowed) = (&draft.content, list(old, "allow"));
+    new != old
+        && (old.is_empty() || allowed.contains("*") || list(new, "allow").is_subset(&allowed))
+        && list(new, "deny").is_superset(&list(old, "deny"))
+        && (allows_ips(old) || !allows_ips(new))
+}
+
+/// How far a setting keeps people out.
 fn strictness(kind: &TimelineEventType, content: &CanonicalJsonObject) -> Option<usize> {
     let (field, default, order): (_, _, &[_]) = match kind {
         TimelineEventType::RoomJoinRules => (

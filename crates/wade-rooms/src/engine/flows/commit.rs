@@ -95,6 +95,8 @@ impl Engine {
         self.timeline().note_sticky_events()?;
         self.judge().review_stripped_state()?;
         self.judge().note_redacted_state()?;
+        self.judge().prune_restrictions()?;
+        self.outbox().review_holds()?;
         self.unapplied().review()?;
         let is_interim = self.status().is_interim();
         self.unapplied().mark_flag(is_interim);

@@ -137,6 +137,7 @@ async fn behind_a_backlog_nothing_is_granted_and_a_raid_can_still_be_stopped() {
     admin.act(room, "ban", bob).await.ok();
     scene.put("m.room.join_rules", json!({ "join_rule": "invite" })).await.ok();
     scene.put("m.room.history_visibility", json!({ "history_visibility": "joined" })).await.ok();
+    scene.put("m.room.server_acl", json!({ "allow": ["*"], "deny": ["raid.example"] })).await.ok();
 
     let upgrade = format!("/rooms/{room}/upgrade");
     let refusals = tokio::join!(
