@@ -3,9 +3,8 @@
 //! Every reason is listed here, and clients are told only whether there is one.
 
 use ruma::ServerName;
-use serde::{Deserialize, Serialize};
 
-use crate::{ContentSearch, Mark, Status};
+use crate::{ContentSearch, Mark, Status, flagged_marks::FlaggedMarks};
 
 /// A reason to flag a room's state as interim.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,31 +49,6 @@ pub enum Interim {
     Lingering,
 }
 
-/// The reasons that depend on the time.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Delays {
-    pub(crate) has_late_change: bool,
-    pub(crate) is_lingering: bool,
-}
-
-/// The last stretch of a room's marks that bear the flag, by their counts of notices. Its rise and its fall each
-/// count as one, so they are news to a sync.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct FlaggedMarks {
-    rose_at: u64,
-    fell_at: u64,
-}
-
-impl FlaggedMarks {
-    pub(crate) fn is_up(self) -> bool {
-        self.rose_at > self.fell_at
-    }
-
-    pub(crate) fn set(&mut self, is_up: bool, notices: u64) {
-        *(if is_up { &mut self.rose_at } else { &mut self.fell_at }) = notices;
-    }
-}
-
 impl Status {
     /// The reasons that hold now. Partial state has none, since it has a flag of its own.
     pub fn why_interim(&self) -> impl Iterator<Item = Interim> {
@@ -83,7 +57,10 @@ impl Status {
             (Interim::Unsteady, !self.is_steady),
             (Interim::UncheckedAuthEvent, self.checks_auth_events),
             (Interim::Contested, self.is_contested),
-            (Interim::UncountedHead, self.has_uncounted_change),
+            (
+                Interim::UncountedHead,
+                self.has_uncounted_change || self.delays.has_change_before_our_join,
+            ),
             (Interim::ChangeWaiting, self.has_changes_waiting),
             (Interim::UnplacedParent, self.has_unplaced_parent),
             (Interim::ForgoneEvent, !self.forgone.is_empty()),

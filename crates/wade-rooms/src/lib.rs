@@ -39,6 +39,7 @@ mod error;
 mod expiry;
 mod export;
 mod fair_list;
+mod flagged_marks;
 mod full_state;
 mod gate;
 mod guesses;

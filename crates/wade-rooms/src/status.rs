@@ -144,12 +144,12 @@ pub struct Status {
     /// A change of state since our join is held up until an earlier state has been told or resolved.
     pub(crate) has_changes_waiting: bool,
     pub backlog: crate::Backlog,
-    pub(crate) delays: crate::interim::Delays,
+    pub(crate) delays: crate::flagged_marks::Delays,
     /// The members' changes of state that we have seen, and that no key verifies yet.
     pub keyless_changes: Arc<Vec<crate::UnappliedChange>>,
     /// The witnesses that went without such a change when they told us the state at our join, each with its depth.
     pub doubtful_tellers: Arc<BTreeMap<OwnedServerName, u64>>,
-    pub(crate) flagged_marks: crate::interim::FlaggedMarks,
+    pub(crate) flagged_marks: crate::flagged_marks::FlaggedMarks,
     /// An event has gone ahead of a parent that we hold, and that may yet get a state.
     pub(crate) has_unplaced_parent: bool,
     /// How many pending events have no way back to the graph but through a parent that nobody serves.

@@ -207,8 +207,8 @@ fn follows_her_last_message_after_a_deeper_rejection(ahead: u32) -> bool {
     let unheard = model.order[start..].to_vec();
     let lagging = [model.add_after(message(FOUNDER, "Meanwhile"), &heard, &[])];
     returns(&mut server, &mut model, &lagging);
-    server.resync(&model);
     let first = says(&mut server, &mut model, ADA);
+    server.resync(&model);
     assert!(model[&rejection].event.depth() > model[&first].event.depth());
     for event in &unheard {
         server.push(&model, event);

@@ -35,18 +35,23 @@ pub(super) async fn check(
         if server.manner == Manner::Passive {
             continue;
         } else if client.is_flagged(&world.path("state")).await? {
-            if has_set_aside_a_change(record, server.host, state)? {
-                Limit::Contested.count(world);
+            let limit = if has_set_aside_a_change(record, server.host, state)? {
+                Limit::Contested
             } else if is_disputed_for_good(world, record, server)? {
-                Limit::Disputed.count(world);
+                Limit::Disputed
             } else if world.has(Twist::LostKeys) && lacks_a_dead_servers_key(world, record, server)?
             {
-                Limit::LostKey.count(world);
+                Limit::LostKey
+            } else if lacks_a_change_for_good(record, keyless, server.host) {
+                Limit::UnappliedChange
             } else {
                 bail!("converge: {} still flags the state after an hour", server.name);
+            };
+            limit.count(world);
+            if limit != Limit::UnappliedChange {
+                flagged.insert(server.host);
+                continue;
             }
-            flagged.insert(server.host);
-            continue;
         }
         let (other, theirs) = *first.get_or_insert((client, state));
         let ours = with_keyless(record, keyless, theirs, client.host, state);
@@ -57,6 +62,14 @@ pub(super) async fn check(
         world.count("unflagged states compared");
     }
     Ok(flagged)
+}
+
+/// Whether `host` holds a change of state behind a lost event, or some member cannot get the key of one (ruling 39).
+/// That explains its flag, and excuses nothing in its state.
+fn lacks_a_change_for_good(record: &Record, keyless: &BTreeSet<Id>, host: Host) -> bool {
+    record.entries().filter(|it| it.pdu.state_key.is_some()).any(|it| {
+        keyless.contains(&it.pdu.id()) || it.fate != Fate::Sound && it.holders.contains_key(&host)
+    })
 }
 
 /// Whether `server` has a dispute that no history can end: its liar still differs, or the way back is lost.

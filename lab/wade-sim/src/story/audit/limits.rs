@@ -44,6 +44,8 @@ pub(super) enum Limit {
     Contested,
     /// A server flags its state, since a liar still disputes it, or a lie lies behind a lost event.
     Disputed,
+    /// A server flags its state, since a change lies behind a lost event or its key is lost.
+    UnappliedChange,
 }
 
 impl Limit {

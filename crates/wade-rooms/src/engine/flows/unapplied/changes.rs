@@ -70,6 +70,10 @@ impl Changes {
         self.has_a_late_one
     }
 
+    pub(super) fn has_one_before_our_join(&self) -> bool {
+        !self.before_our_join.is_empty()
+    }
+
     pub(super) fn keyless(&self) -> Arc<Vec<UnappliedChange>> {
         Arc::clone(&self.keyless)
     }
@@ -221,9 +225,8 @@ impl Tracker<'_> {
             self.own.changes.before_our_join.pop();
         }
         let (changes, now) = (&mut self.own.changes, self.own.now);
-        changes.has_a_late_one = !changes.keyless.is_empty()
-            || !changes.before_our_join.is_empty()
-            || changes.waits().any(|since| since.is_late(now));
+        changes.has_a_late_one =
+            !changes.keyless.is_empty() || changes.waits().any(|since| since.is_late(now));
         Ok(())
     }
 

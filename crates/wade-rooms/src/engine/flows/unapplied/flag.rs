@@ -6,7 +6,7 @@ use crate::{
     Result,
     cache::ReadCache,
     engine::base::{Saved, impl_part},
-    interim::FlaggedMarks,
+    flagged_marks::FlaggedMarks,
 };
 
 /// A room that was behind a moment ago is likely to be so again, and each change of the flag wakes every sync.

@@ -25,7 +25,7 @@ use crate::{
         Engine,
         base::{Audience, Base, Present, impl_part},
     },
-    interim::{Delays, FlaggedMarks},
+    flagged_marks::{Delays, FlaggedMarks},
 };
 
 /// A live event is applied within this time.
@@ -57,6 +57,7 @@ impl Unapplied {
     pub(super) fn delays(&self) -> Delays {
         Delays {
             has_late_change: self.changes.has_a_late_one(),
+            has_change_before_our_join: self.changes.has_one_before_our_join(),
             is_lingering: self.flag.lingers(self.now),
         }
     }
