@@ -15,6 +15,7 @@ mod lost_settings;
 mod made_up;
 mod needs_the_present;
 mod our_join;
+mod places;
 mod policy;
 pub(crate) mod precheck;
 mod present;

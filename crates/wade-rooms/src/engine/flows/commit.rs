@@ -97,6 +97,7 @@ impl Engine {
         self.judge().note_redacted_state()?;
         self.judge().prune_restrictions()?;
         self.outbox().review_holds()?;
+        self.judge().note_closures()?;
         self.unapplied().review()?;
         let is_interim = self.status().is_interim();
         self.unapplied().mark_flag(is_interim);
