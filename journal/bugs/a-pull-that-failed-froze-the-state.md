@@ -11,3 +11,5 @@
 **Test.** `a_pull_that_fails_leaves_the_gap_to_the_standard_routes`.
 
 **Cost.** A witness that is down for 3 s ends the reading. The gap is then sought from its far end too, which is slower than a pull.
+
+A comparison also ended at a failed pull, before it had fetched the heads. It now goes on to the standard requests (`a_gap_is_filled_by_the_standard_requests_if_it_cannot_be_pulled`).
