@@ -36,9 +36,10 @@ pub(crate) struct Assembled {
 }
 
 /// Builds the client API and the federation API, and starts the work behind them.
-pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assembled> {
+pub(crate) async fn assemble(mut settings: Settings, home: &Home) -> Result<Assembled> {
     let Home { identity, store, storage } = home;
     missing_ledger::take_precautions(home).await?;
+    crate::notaries::use_imported(storage, &mut settings)?;
     let ban_lists = watch::Sender::new(settings.chosen_ban_lists());
     let settings::Federation { outgoing, conduct, .. } = settings.federation;
     let allowing = |allow_ips| wade_net::Settings { allow_ips, ..outgoing.clone() };
@@ -91,12 +92,6 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
     .with_context(|| storage.cannot_use())?;
 
     owed_redactions::start(store, &rooms)?;
-
-    let (media, delivery) = (features.media.clone(), federation.delivery());
-    let kept =
-        wade_retention::Parts { store: store.clone(), rooms: rooms.clone(), media, delivery };
-    let clock = wade_retention::start(settings.retention, kept).await;
-    let clock = clock.with_context(|| storage.cannot_use())?;
 
     let activity = Activity::default();
     let monitor = Arc::new(Monitor {
@@ -155,6 +150,15 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
         features,
         web,
     );
+    let kept = wade_retention::Parts {
+        store: store.clone(),
+        rooms: rooms.clone(),
+        media: media.clone(),
+        delivery: federation.delivery(),
+        appservices: appservices.clone(),
+    };
+    let clock = wade_retention::start(settings.retention, kept).await;
+    let clock = clock.with_context(|| storage.cannot_use())?;
     let reloadable = Reloadable {
         at_start: settings.written,
         appservices,

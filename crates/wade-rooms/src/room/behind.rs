@@ -206,7 +206,9 @@ impl Room {
         }
         let asked = draft.clone();
         let needs_the_present = self.read(move |view| view.needs_the_present(&asked)).await?;
-        if needs_the_present && !mem::replace(&mut room.request.has_waited, true) {
+        if needs_the_present && self.status.borrow().is_held(&draft.sender) {
+            return Err(Error::Restricted);
+        } else if needs_the_present && !mem::replace(&mut room.request.has_waited, true) {
             self.wait_for_backlog(if is_ours { self.patience() } else { WAIT_OF_A_PEER }).await?;
         }
         self.behind.unfinished.lock().remove(&key);

@@ -153,6 +153,7 @@ impl Scene {
             Known::Reported => {
                 self.home.stop().await;
                 self.dans.kill();
+                self.eve.serve_no_events();
                 self.homes_gate.hold("/send/");
                 FILLING.iter().for_each(|request| self.hubs_gate.hold(request));
                 let ban = format!("/rooms/{}/ban", self.room);
