@@ -133,6 +133,8 @@ impl Round {
         while let Some((witness, request, first)) = self.find_long_gap(&witnesses).await {
             let (peer, left) = (&witness.peer, first.left);
             if !std::mem::replace(&mut has_read, true) {
+                self.room.note_heads(peer, &first.heads);
+                self.room.declare_backlog().await.ok();
                 tracing::info!(%room, %peer, left, "reading the present while a gap is filled");
             }
             witnesses.retain(|it| it != peer);
@@ -247,6 +249,7 @@ impl Round {
         let (mut gain, mut has_skipped) = (Gain::from(self.log_end()), true);
         loop {
             self.room.lag().set_events_left(answer.left);
+            self.room.note_heads(&self.peer, &answer.heads);
             *heads.lock() = answer.heads;
             removals
                 .extend(who_is_out::unknown_among(&self.room, &self.peer, answer.removals).await?);

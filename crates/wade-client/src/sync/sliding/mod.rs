@@ -63,7 +63,7 @@ pub(crate) async fn sync(
             Ok((is_empty, into_body(response, events)?, after))
         };
         let (is_empty, body, mut after) = match may_wait {
-            true => poll.next_or(|rooms| request.flagged.until_one_ends(rooms), read).await?,
+            true => poll.next(read).await?,
             false => poll.now(read).await?,
         };
         if !is_empty || poll.has_expired() {
@@ -114,21 +114,19 @@ fn answer(
         Context { store, sources, snapshot, request, since: request.since(), ignored, facts };
     let Selection { counts, rooms: selected } = Selection::of(&context, connection)?;
     connection.asked = Some(request.fingerprint());
-    let mut flagged = request.flagged.clone();
-    let mut rooms = rooms::results(&context, &selected, connection, &mut flagged)?;
+    let mut rooms = rooms::results(&context, &selected, connection)?;
     let sticky = rooms.iter_mut().filter(|(_, room)| !room.sticky.is_empty());
     let sticky = sticky.map(|(id, room)| (id.clone(), std::mem::take(&mut room.sticky))).collect();
     let extensions = Extensions::of(&context, &selected, sticky, connection)?;
     let is_empty = rooms.is_empty()
         && extensions.is_empty()
         && connection.counts == counts
-        && flagged == request.flagged
         && connection.unsent_receipts_after.is_none();
 
     let names = request.body.lists.keys().cloned();
     let lists = names.zip(&counts).map(|(name, &count)| (name, ListResult { count })).collect();
     (connection.id, connection.counts) = (rand::random(), counts);
     connection.saved = Some(saved::id_of(connection));
-    let pos = connection.pos(Token::Stream(snapshot.now, snapshot.cursor.memory), flagged);
+    let pos = connection.pos(Token::Stream(snapshot.now, snapshot.cursor.memory));
     Ok((is_empty, Response { pos, lists, rooms, extensions }))
 }

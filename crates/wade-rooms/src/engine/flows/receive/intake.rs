@@ -219,6 +219,7 @@ impl Engine {
                     continue;
                 };
                 let id = event.id().to_owned();
+                self.unapplied().note_progress();
                 self.check_for_lost_event(&event)?;
                 self.base.pending.add(event, origin, needed_as, Arrival::Fetched);
                 self.advance(&id)?;
@@ -267,6 +268,8 @@ impl Engine {
         let (copy, origin) = (waiting.event.clone(), waiting.origin.clone());
         let payer = waiting.charge.payer().clone();
         let (needed_as, is_news) = (waiting.needed_as, waiting.arrival == Arrival::Pushed);
+        // What is loaded from disk passes for pushed, though it may only have been cited.
+        let has_just_come = !waiting.hold_up.has_waited;
         let arrival = self.base.arrival_of(id).unwrap_or(waiting.arrival);
 
         let stored = self.store_or_request_auth(&copy, &origin)?;
@@ -306,6 +309,9 @@ impl Engine {
         }
         if self.base.pending.get(id).is_some() {
             self.base.order_across(&copy);
+            if needed_as != NeededAs::Auth {
+                self.unapplied().note_waiting(&copy, &origin, is_news)?;
+            }
             self.judge().note_waiting_restriction(&copy, index)?;
             let (is_stored, missing) = (index.is_some(), self.base.pending.missing.len());
             tracing::debug!(%id, ?needed_as, is_stored, missing, "an event waits");
@@ -318,6 +324,9 @@ impl Engine {
         }
         if is_news {
             self.heads().add_tip_if_waiting(&copy)?;
+            if has_just_come && self.base.pending.get(id).is_none() {
+                self.unapplied().note_taken(&copy, &origin)?;
+            }
         }
         Ok(())
     }
