@@ -8,6 +8,7 @@ use wade_graph::{RoomVersion, Trust};
 use wade_store::{Sqlite, Store};
 
 use super::{
+    lost_gaps::has_or_flags,
     model::{FOUNDER, Model, draft, member, message, reissued, topic},
     oracle::WholeState,
     server::Server,
@@ -191,7 +192,8 @@ fn a_parent_on_an_old_branch_does_no_more_beside_an_invented_one_than_it_would_a
             }
 
             // Below our join it is no head, as any shallow event is not.
-            assert!([openly, truth].contains(&scene.state()), "{comes_late}");
+            assert!([&openly, &truth].contains(&&scene.state()), "{comes_late}");
+            assert!(has_or_flags(&mut scene.server, &scene.model, &openly), "{comes_late}");
         });
     }
 }

@@ -54,6 +54,7 @@ mod latecomers;
 mod later_servers;
 mod long_gaps;
 mod long_partitions;
+mod lost_gaps;
 mod lost_settings;
 mod merged_pasts;
 mod merging;

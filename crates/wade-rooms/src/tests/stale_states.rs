@@ -6,6 +6,7 @@ use wade_graph::{Draft, RoomVersion, Trust};
 
 use super::{
     latecomers::{ADA, MALLORY, ada_joins, follow},
+    lost_gaps::has_or_flags,
     model::{FOUNDER, Model, RECENT_VERSIONS, draft, member, message, reissued},
     oracle::WholeState,
     server::Server,
@@ -168,6 +169,30 @@ fn a_stale_state_undoes_no_ban_though_its_teller_builds_on_it() {
     scene.hears_her_go_on();
 
     assert!(scene.state() == scene.model.current());
+}
+
+fn follows_a_true_fork_behind_a_gap(is_built_on: bool) -> bool {
+    RECENT_VERSIONS.into_iter().all(|version| {
+        let mut scene = Scene::with_a_stale_state(version, Fork::True);
+        is_built_on.then(|| scene.hears_her_go_on());
+        scene.hears_a_stranger();
+        has_or_flags(&mut scene.server, &scene.model, &scene.model.current())
+    })
+}
+
+/// Such a fork has only messages, so no change waits.
+#[test]
+#[should_panic(expected = "known issue: a fork behind a gap neither counts nor flags")]
+fn a_true_fork_behind_a_gap_undoes_the_ban_as_it_does_everywhere_or_flags_the_state() {
+    let follows = follows_a_true_fork_behind_a_gap(true);
+    assert!(follows, "known issue: a fork behind a gap neither counts nor flags");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a fork behind a gap neither counts nor flags")]
+fn a_true_fork_behind_a_gap_undoes_the_ban_or_flags_the_state_though_nobody_builds_on_it() {
+    let follows = follows_a_true_fork_behind_a_gap(false);
+    assert!(follows, "known issue: a fork behind a gap neither counts nor flags");
 }
 
 #[test]

@@ -1,5 +1,5 @@
 //! Random rooms of which we miss a quarter, while a witness tells the state after each gap.
-//! That names events, and the state is the one at the last event that has a way back.
+//! That names events, and the state is the one at the last event that has a way back. It is flagged if the room's is another.
 
 use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
 use ruma::OwnedEventId;
@@ -10,6 +10,7 @@ use super::{
     cases::{Case, for_seeds},
     history_states::visibility,
     latecomers::{MALLORY, ada_joins},
+    lost_gaps::has_or_flags,
     model::{FOUNDER, Model, RECENT_VERSIONS, draft, member, message, topic},
     oracle::WholeState,
     server::Server,
@@ -34,7 +35,7 @@ fn any_deed(model: &Model, rng: &mut StdRng) -> Draft {
 }
 
 /// The room never forks. `check` runs after each event that reaches us.
-fn play(case: &Case, check: impl Fn(&Server, &Model)) {
+fn play(case: &Case, check: impl Fn(&mut Server, &Model)) {
     let mut model = Model::new(*RECENT_VERSIONS.choose(&mut case.rng()).unwrap(), 1);
     let mut server = ada_joins(&mut model);
     server.resync(&model);
@@ -53,7 +54,7 @@ fn play(case: &Case, check: impl Fn(&Server, &Model)) {
         if rng.random_bool(0.1) {
             server.restart();
         }
-        check(&server, &model);
+        check(&mut server, &model);
     }
     model.order.iter().for_each(|id| server.push(&model, id));
     server.resync(&model);
@@ -70,6 +71,10 @@ fn the_state_is_the_rooms_own_while_gaps_are_open() {
                 model.order.iter().filter(|id| model[*id].accepted).rfind(is_placed).unwrap();
             let state = server.whole(model, server.engine.status().state.known());
             assert_eq!(model.numbers(&state), model.numbers(&model[placed].after));
+            let last = model.order.last().unwrap();
+            // The gap may have let its server in. It then counts once a member cites it (ruling 3).
+            let is_members = view.is_in_room(model[last].event.sender().server_name()).unwrap();
+            assert!(has_or_flags(server, model, &model[last].after) || !is_members);
         });
     });
 }

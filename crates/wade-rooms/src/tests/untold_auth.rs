@@ -7,6 +7,7 @@ use wade_store::{Sqlite, Store};
 
 use super::{
     latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
+    lost_gaps::has_or_flags,
     model::{FOUNDER, Model, member, message, topic, unproven_copy},
     server::Server,
 };
@@ -73,6 +74,7 @@ fn two_servers_agree_on_a_join_that_cites_power_levels_whose_parent_is_lost() {
             server.run();
             let state = server.engine.status().state.full().unwrap().state();
             assert_eq!(server.whole(&model, state), model[&trunk[0]].after);
+            assert!(has_or_flags(&mut server, &model, &model.current()));
         }
     }
 }
