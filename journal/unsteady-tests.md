@@ -19,7 +19,7 @@ Later runs also preloaded a library that sleeps for 1 to 64 ms at one in 120, an
 | test | cause | what was done | afterwards |
 |---|---|---|---|
 | `two_lists_give…` | The driver hears of supplied states one at a time. Each freed place started a request for the next, which was cancelled a moment later, and sometimes too late. | A request first looks whether the room has been given its state. | 0 of 400, for both |
-| the same | The join's parents are fetched singly. One that came after the first state missed the short cut, which is taken once. | The test holds the first list until all have come. A server that waited for them could be kept waiting. | |
+| the same | The join's parents are fetched singly. One that came after the first state missed the short cut, which is taken once. | The test held the first list until all had come, which [only hid the race](bugs/a-late-parent-of-the-join-cost-a-whole-list.md). | |
 | `a_visitor_through_a_wade_resident…`, once in 256 | It searched an answer for `zq-`, and about one answer in 500 has that in a random ID. The failed run's answer was not kept, so this is by arithmetic. | It and two others search for whole words. Two that searched for `Spam` now include the quotes. | |
 | `a_damaged_commit_at_the_end…`, 7 of 100 | It took any change of `last-commit` for the note of its own commit. | It compares the note with the database. | 3 of 60 |
 | the same | The refusal then had other words. Presumably a commit of the server's own had followed, which makes it damage in the middle. | It cuts the log after the damaged commit. | 0 of 200 |
@@ -44,6 +44,8 @@ The first two tries assumed that waiting pages would share their events through 
 A page that does have a blank message still waits uncounted, and may wait for other servers.
 
 ## The runs
+
+Later ones are in [the list of whole runs](whole-runs.md).
 
 | | runs | failed |
 |---|---|---|

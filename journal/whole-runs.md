@@ -1,0 +1,38 @@
+# Every whole run of the end-to-end tests, and what failed
+
+One green run shows little about [tests that fail by chance](unsteady-tests.md). Ten clean runs in a row suggest that nine in ten pass, and 29 show it with 95% confidence. So each run is listed here.
+A whole run has both stores, the stories and the tests against other programs.
+
+| commit | how | tests | failed | causes |
+|---|---|---|---|---|
+| `74815e76` | 8 cores | 3,145 | 0 | |
+| `e546351d` | CI | all | 2 | The spool's test and the flood's, both below |
+| `e546351d` | 8 cores, 36 minutes | 3,423 | 0 | |
+| `5f1ed377` | 8 cores, ended early for newer code | about 1,000 | 0 | |
+| `ee9ea74d` | 8 cores, ended by mistake; then the new tests on four more | 107 and 581 | 0 | |
+
+## Five that failed by chance
+
+Each cause was proved by forcing it, and the forcing is kept as a test.
+
+| test | cause | what was done | forced by |
+|---|---|---|---|
+| `a_server_that_has_filled_its_share_of_the_spool…` | The last event of a refused transaction may be kept, and shown once its parent is given up. It then waits for the rest, which the test never sent again. | The test sends it again, as a peer does, and checks its last event too. | `a_refused_event_that_has_been_shown_waits_only_until_its_transaction_comes_again` |
+| `a_server_that_floods_a_room…` | The flood's 151 messages are shown at once, and `sees` read only a sync's last 100. | The harness asks for a full sync again at length. | `a_message_is_in_a_long_enough_timeline_though_a_flood_has_followed_it` |
+| `two_lists_give…` | [A race in the server](bugs/a-late-parent-of-the-join-cost-a-whole-list.md), which an earlier mend of the test had hidden. | The server is mended, and the test holds nothing back. | `a_parent_of_the_join_that_comes_late_costs_no_list_of_its_own` |
+| `leaving_in_the_middle_of_a_resync…` | [Two races in the server](bugs/a-join-or-leave-in-mid-request-brought-the-whole-list.md). | One view decides. | `a_server_that_comes_and_goes_while_it_asks_for_a_manifest_is_not_given_the_whole_list` |
+| `a_user_whose_confirmed_join_is_set_aside_is_out_though…` | It has a limit of 12 s, and shared its cores. | It has its own, as have ten more tests with limits of 8 to 15 s. No limit changed. | nothing |
+
+**The flood in CI.** Its output was cut before the panic. What is left shows a wait that ran out after 120 s, beside an idle server. With a pause of 3 s the test failed in just that way on both stores, and a review
+had forced the same on `74815e76`. So nothing points to the newer code, though the output cannot rule it out.
+
+**The server still shows an event that it has refused.** That event is kept as if we had fetched it, and a fetched one whose parent is lost is shown too. Its sender's earlier events then come late, with a gap in the sync.
+Holding it back would need a second look when it is pushed again, in the engine's most delicate part, so that was left.
+
+Each of the five then passed 100 runs, half on each store. They ran on four cores beside a whole run, the first four in four lanes, and without busy loops.
+
+## What is still at risk
+
+- Ten tests have a limit of 15 s and share their cores: eight in `waiting::joins`, and two in `joining::leaving`. So do a few others. None has been seen to fail.
+- The harness gives up a wait after 120 s. Among the long tests, the longest single waits took 69 to 76 s, all for timers of the server. One more step of a back-off would fail them.
+- `sees` reads only timelines. An event that a notice of late messages cuts off is in none.
