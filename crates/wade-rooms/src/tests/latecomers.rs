@@ -189,6 +189,26 @@ fn what_a_lagging_server_with_a_slow_clock_says_is_found_in_history() {
     assert_eq!(shown, lagging);
 }
 
+#[test]
+#[should_panic(expected = "known issue: it is taken for history")]
+fn a_message_from_a_slow_clock_reaches_a_sync_though_no_offer_says_where_history_ends() {
+    let mut model = room();
+    let (fork, slow_clock) = (model.heads(), model.clock);
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let clock = std::mem::replace(&mut model.clock, slow_clock);
+    let question = model.add_after(message(MALLORY, "!help"), &fork, &[]);
+    model.clock = clock;
+    let answer = model.add(message(FOUNDER, "Gladly"));
+
+    server.push(&model, &answer);
+    server.resync(&model);
+
+    let timeline = server.shown(Display::Live);
+    assert!(timeline.ends_with(&[question, answer]), "known issue: it is taken for history");
+}
+
 /// Does what the server does by itself, a few events at a time.
 pub(super) fn tie_loose_ends(server: &mut Server, model: &Model) {
     while server.engine.status().is_due_for_backfill() {
