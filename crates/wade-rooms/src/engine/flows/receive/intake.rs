@@ -268,8 +268,8 @@ impl Engine {
         let (copy, origin) = (waiting.event.clone(), waiting.origin.clone());
         let payer = waiting.charge.payer().clone();
         let (needed_as, is_news) = (waiting.needed_as, waiting.arrival == Arrival::Pushed);
-        // What is loaded from disk passes for pushed, though it may only have been cited.
-        let has_just_come = !waiting.hold_up.has_waited;
+        // No peer tells the state before one whose parents are followed, so that may never count.
+        let may_count = self.base.pending.generations_behind(id).is_none();
         let arrival = self.base.arrival_of(id).unwrap_or(waiting.arrival);
 
         let stored = self.store_or_request_auth(&copy, &origin)?;
@@ -324,7 +324,7 @@ impl Engine {
         }
         if is_news {
             self.heads().add_tip_if_waiting(&copy)?;
-            if has_just_come && self.base.pending.get(id).is_none() {
+            if may_count && self.base.pending.get(id).is_none() {
                 self.unapplied().note_taken(&copy, &origin)?;
             }
         }
