@@ -11,7 +11,7 @@ mod invite_rate;
 mod subscriptions;
 mod user_rooms;
 
-use std::{collections::BTreeMap, future, num::NonZero, sync::Arc, thread, time::Duration};
+use std::{collections::BTreeMap, num::NonZero, sync::Arc, thread, time::Duration};
 
 use futures_util::future::{join_all, try_join_all};
 use quick_cache::{Weighter, sync::Cache};
@@ -174,27 +174,13 @@ impl Poll<'_> {
         &mut self,
         read: impl FnOnce(&Store, &Snapshot) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        self.next_or(|_| future::pending(), read).await
-    }
-
-    /// Like [`Self::next`], but it also ends its wait for what `other_news` awaits in the user's rooms.
-    pub async fn next_or<T: Send + 'static, F: Future<Output = ()>>(
-        &mut self,
-        other_news: impl FnOnce(&UserRooms) -> F,
-        read: impl FnOnce(&Store, &Snapshot) -> Result<T> + Send + 'static,
-    ) -> Result<T> {
         // A position that we have not reached is refused at once.
         let position = self.poller.store.position();
         if let Some(start) = self.seen.filter(|it| it.position <= position && !self.has_expired()) {
             let (known, _) = self.poller.rooms_of(self.user).await?;
             let subscriptions = [&known.subscription, &self.device];
             let news = self.poller.subscriptions.turn(&subscriptions, start);
-            let turn = tokio::select! {
-                biased;
-                turn = timeout_at(self.deadline, news) => turn.ok(),
-                () = other_news(&known) => None,
-            };
-            if let Some(turn) = turn {
+            if let Ok(turn) = timeout_at(self.deadline, news).await {
                 return Box::pin(self.read(turn, read)).await;
             }
         }

@@ -1,8 +1,10 @@
-//! Why a full state may yet differ from that of a server with the same events (ruling 31).
+//! Why a full state may yet differ from that of a server with the same events (rulings 31 and 39).
 //!
 //! Every reason is listed here, and clients are told only whether there is one.
 
-use crate::{ContentSearch, Status};
+use ruma::ServerName;
+
+use crate::{ContentSearch, Mark, Status, flagged_marks::FlaggedMarks};
 
 /// A reason to flag a room's state as interim.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,6 +17,8 @@ pub enum Interim {
     UncheckedAuthEvent,
     /// An event from outside the room would change it, and the servers on its side may count that.
     Contested,
+    /// A branch from before our join would change it, and is yet to be merged.
+    UncountedHead,
     /// A change of state is held up until an earlier state has been told or resolved.
     ChangeWaiting,
     /// An event counts without a parent that we hold, and that may yet get a state.
@@ -35,6 +39,14 @@ pub enum Interim {
     KeylessChange,
     /// One witness says that some power levels were redacted, and the others have yet to be asked.
     ClaimedRedaction,
+    /// The room lacks events that a witness has shown.
+    Backlog,
+    /// A member's change of state has been waiting for more than a moment, or has no key.
+    LateChange,
+    /// The state at our join was told by a server that went without a change for want of its key.
+    DoubtfulTeller,
+    /// A backlog or a late change has only just ended, or the reasons are being found again after a start.
+    Lingering,
 }
 
 impl Status {
@@ -45,6 +57,10 @@ impl Status {
             (Interim::Unsteady, !self.is_steady),
             (Interim::UncheckedAuthEvent, self.checks_auth_events),
             (Interim::Contested, self.is_contested),
+            (
+                Interim::UncountedHead,
+                self.has_uncounted_change || self.delays.has_change_before_our_join,
+            ),
             (Interim::ChangeWaiting, self.has_changes_waiting),
             (Interim::UnplacedParent, self.has_unplaced_parent),
             (Interim::ForgoneEvent, !self.forgone.is_empty()),
@@ -58,6 +74,10 @@ impl Status {
             (Interim::UnprovenPower, self.unproven_power().next().is_some()),
             (Interim::KeylessChange, self.attested.flags_the_state()),
             (Interim::ClaimedRedaction, self.has_unweighed_claim()),
+            (Interim::Backlog, self.backlog.is_overdue()),
+            (Interim::LateChange, self.delays.has_late_change),
+            (Interim::DoubtfulTeller, !self.doubtful_tellers.is_empty()),
+            (Interim::Lingering, self.delays.is_lingering),
         ];
         let is_full = !self.state.is_partial();
         reasons.into_iter().filter_map(move |(reason, holds)| (is_full && holds).then_some(reason))
@@ -66,5 +86,24 @@ impl Status {
     /// Whether the state is full, and yet may differ from that of a server with the same events.
     pub fn is_interim(&self) -> bool {
         self.why_interim().next().is_some()
+    }
+
+    /// The same for the state at `mark`, which is no newer than this status. A doubt of today may concern it too.
+    pub fn is_interim_at(&self, mark: Mark) -> bool {
+        let FlaggedMarks { rose_at, fell_at } = self.flagged_marks;
+        !mark.state.is_partial()
+            && (self.is_interim() || (rose_at..fell_at).contains(&mark.withdrawals))
+    }
+
+    /// The least depth of a change that our states go without for want of a key, as `peer` is told. What we have from
+    /// `peer` itself is left out, or each would keep the other in doubt.
+    pub fn keyless_from(&self, peer: &ServerName) -> Option<u64> {
+        let told = self.doubtful_tellers.iter().filter(|(teller, _)| *teller != peer);
+        told.map(|(_, &depth)| depth).chain(self.keyless_changes.iter().map(|it| it.depth)).min()
+    }
+
+    /// Whether the flag has risen or fallen after the mark `since`.
+    pub fn has_flag_changed_since(&self, since: Mark) -> bool {
+        since.withdrawals < self.flagged_marks.rose_at.max(self.flagged_marks.fell_at)
     }
 }

@@ -74,7 +74,14 @@ struct Walker {
 
 impl Walker {
     async fn look_into_tips(&self, walks: &mut BTreeMap<EventHash, JoinHandle<()>>) -> Result<()> {
-        let found = self.room.read(View::overlooked_heads).await?;
+        let look = |view: &View| -> Result<_> {
+            let found = view.overlooked_heads()?;
+            let mut open = view.hashes(found.heads.iter().copied())?;
+            open.extend(found.doubtful.iter().map(|tip| tip.hash()));
+            Ok((found, view.status().tips.lasting().filter(|it| !open.contains(it)).collect()))
+        };
+        let (found, others) = self.room.read(look).await?;
+        self.room.dismiss_tips(others).await?;
         for head in found.heads {
             self.room.add_uncounted_head(head, self.shared.us.clone()).await?;
         }
@@ -114,6 +121,7 @@ impl Walker {
             let pages = walk.pages() - before;
             tracing::debug!(tip = %tip.id(), pages, descent = ?walk.descent(), "walked to a tip");
             if walk.descent() == Descent::Yes {
+                room.dismiss_tips(vec![tip.hash()]).await?;
                 return Ok(Descent::Yes);
             } else if pages > 1 {
                 // Somebody may have merged it meanwhile.

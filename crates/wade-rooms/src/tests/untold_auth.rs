@@ -335,7 +335,7 @@ fn the_state_is_no_longer_flagged_once_the_way_back_from_an_auth_event_has_ended
 
             ask_peers(&mut server, &model, 60, std::slice::from_ref(&lost), |_| false);
 
-            assert!(!server.engine.status().is_interim(), "{messages}");
+            assert_eq!(Vec::from_iter(server.engine.status().why_interim()), [], "{messages}");
             server.restart();
         }
     }

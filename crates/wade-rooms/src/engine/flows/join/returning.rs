@@ -1,5 +1,7 @@
 //! Carrying our users' last events and exits over into a later participation.
 
+use std::collections::BTreeSet;
+
 use ruma::{CanonicalJsonObject, ServerName, UserId};
 use wade_graph::{AuthEvents, Draft, Event, EventIndex, Graph, Membership, Slot, State};
 use wade_store::rooms::Verdict;
@@ -19,25 +21,26 @@ impl Engine {
         if self.outbox.exits.0.is_empty() || self.base.join.is_partial() {
             return Ok(());
         }
-        for change in announced.diff(
-            &self.base.buffer,
-            self.present.current.state(),
-            self.base.local_prefix(),
-        )? {
+        let (current, first) = (self.present.current.state(), self.base.latest_join()?);
+        let changes = announced.diff(&self.base.buffer, current, self.base.local_prefix())?;
+        let mut slots = BTreeSet::from_iter(changes.iter().map(|it| it.slot));
+        // The partial state had that join too.
+        slots.extend(
+            first.map(|it| self.base.buffer.event(it)).transpose()?.and_then(|it| it.slot()),
+        );
+        for slot in slots {
             let current = self.present.current.state();
-            if let Some(first) = self.base.latest_join()?
-                && let Some(exit) = self.outbox().exit_missing_from(current, change.slot, first)?
+            if let Some(first) = first
+                && let Some(exit) = self.outbox().exit_missing_from(current, slot, first)?
                 && let Some(result) = self.base.buffer.meta(exit.index)?.under_full_state
                 && result.verdict == Verdict::Accepted
             {
                 // From now on resolution decides.
-                self.outbox.exits.0.remove(&change.slot);
+                self.outbox.exits.0.remove(&slot);
                 // One that loses may be an ancestor of our join, and have lost while we were out. As
                 // a head it would get a second chance with every change of the power levels.
                 let both = Merge::from_iter([self.present.current.state(), result.after]);
-                if self.base.resolve_now(&both)?.get(&self.base.buffer, change.slot)?
-                    == exit.entry()
-                {
+                if self.base.resolve_now(&both)?.get(&self.base.buffer, slot)? == exit.entry() {
                     self.add_as_head(&exit, Basis::firm(result.before))?;
                 }
             }
