@@ -50,6 +50,8 @@ impl From<Error> for Denial {
                 MatrixError::limit_exceeded(std::time::Duration::from_secs(1))
             }
             Error::Policy(_)
+            | Error::Behind
+            | Error::Outdated
             | Error::Restricted
             | Error::ClockWentBack
             | Error::UnfetchedAbsence => error.into(),

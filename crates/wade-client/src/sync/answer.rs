@@ -20,7 +20,7 @@ use super::{
     presence::PresenceUpdate,
     receipts::{self, ReceiptsUpdate},
     recounts,
-    response::{BasicEvent, Events, Extras, NextBatch, Preview, Response, Sections},
+    response::{BasicEvent, Events, Extras, Preview, Response, Sections},
     sent_members::SentMembers,
     typing,
     update::{JoinedUpdate, RoomUpdate, has_moved},
@@ -54,13 +54,7 @@ pub(super) fn answer(
             is_joined,
         )?,
     };
-    let mut flagged = ask.flagged.clone();
-    let mut updates = answer.updates(flagged.take_ended(&snapshot.rooms), sent)?;
-    for (_, update) in &updates {
-        if let RoomUpdate::Joined(joined) = update {
-            flagged.set(joined.view.number(), joined.entry.interim_state);
-        }
-    }
+    let mut updates = answer.updates(sent)?;
     answer.add_unread_counts(&mut updates)?;
     let owes_memberships = updates.iter().any(|(_, it)| matches!(it, RoomUpdate::LeftMeanwhile(_)));
     let mut presence = PresenceUpdate::new(&sources.presence, snapshot, ask);
@@ -94,7 +88,7 @@ pub(super) fn answer(
         },
     };
     Ok(Response {
-        next_batch: NextBatch { since: since_now, flagged },
+        next_batch: since_now,
         is_lost: ask.is_lost(),
         account_data: filtered(account_data.global, filter.types.as_deref(), &filter.not_types),
         presence: presence.map(|presence| presence.events(ask, &ignored)).unwrap_or_default(),
@@ -159,11 +153,9 @@ impl<'a> Answer<'a> {
         })
     }
 
-    /// The rooms that are `unflagged` get an entry in any case.
-    fn updates(&self, unflagged: Vec<&'a RoomId>, sent: &mut SentMembers) -> Result<Updates<'a>> {
+    fn updates(&self, sent: &mut SentMembers) -> Result<Updates<'a>> {
         let (notifications, Ask { session, since, .. }) = (&self.sources.notifications, self.ask);
         let mut due = recounts::rooms(notifications, self.snapshot, &session.user_id, *since)?;
-        due.extend(unflagged);
         let rooms = self.rooms_to_visit(&due);
         due.extend(self.recounted(&rooms)?);
         let visit = |room: &'a UserRoom| -> Result<_> {

@@ -89,12 +89,12 @@ pub(crate) async fn sync(
         let (asked, sources, mut sent) = (ask.clone(), sources.clone(), sent.clone());
         let read = move |store: &Store, snapshot: &Snapshot| {
             let response = answer::answer(store, &sources, snapshot, &asked, &mut sent)?;
-            let is_empty = response.is_empty() && response.next_batch.flagged == asked.flagged;
+            let is_empty = response.is_empty();
             Ok((is_empty, response.into_body()?, snapshot.cursor, sent))
         };
         let (is_empty, body, next_batch, sent) = match std::mem::take(&mut is_due) {
             true => poll.now(read).await?,
-            false => poll.next_or(|rooms| ask.flagged.until_one_ends(rooms), read).await?,
+            false => poll.next(read).await?,
         };
         if !is_empty || poll.has_expired() {
             cache.keep(&ask.session, next_batch, sent);

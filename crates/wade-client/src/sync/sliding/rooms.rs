@@ -26,7 +26,7 @@ use super::{
     lists::Selected,
 };
 use crate::{
-    reading::{ClientEvent, Flagged, PrevBatch, Scan, Viewer},
+    reading::{ClientEvent, PrevBatch, Scan, Viewer},
     sync::{
         account_data::AccountDataUpdate,
         ask::Ask,
@@ -167,10 +167,8 @@ pub(super) fn results(
     context: &Context,
     selected: &BTreeMap<&RoomId, Selected>,
     connection: &mut Connection,
-    flagged: &mut Flagged,
 ) -> Result<BTreeMap<OwnedRoomId, RoomResult>> {
-    let mut due = recounted(context)?;
-    due.extend(flagged.take_ended(&context.snapshot.rooms).into_iter().map(ToOwned::to_owned));
+    let due = recounted(context)?;
     let visits = selected.values().filter_map(|room| Visit::of(room, context, connection, &due));
     let visited =
         context.store.map_in_parallel(visits, |visit| visit.result(context, connection))?;
@@ -188,9 +186,6 @@ pub(super) fn results(
                 for followed in [&mut connection.account_data, &mut connection.receipts] {
                     Arc::make_mut(followed).remove(&id);
                 }
-            }
-            if let Some(((view, _), events)) = joined.as_ref().zip(result.events.as_ref()) {
-                flagged.set(view.number(), events.interim_state);
             }
             let counts = joined.map(|(view, end)| recipient.counts(&view, end)).transpose()?;
             result.counts = counts.map(|counts| counts.total());

@@ -281,3 +281,22 @@ fn a_join_that_has_lost_to_a_closing_does_not_come_back_with_a_resident_that_lac
 
     assert!(!ada_is_joined(&server));
 }
+
+#[test]
+fn a_return_beside_a_kick_ends_with_the_full_state_only_if_it_loses_to_that() {
+    for is_closed in [false, true] {
+        let mut model = room();
+        if is_closed {
+            closing(&mut model);
+        }
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        let heard = model.heads();
+        is_kicked(&mut server, &mut model, &heard);
+        returns(&mut server, &mut model, &heard);
+
+        server.resync(&model);
+
+        assert_eq!(ada_is_joined(&server), !is_closed);
+    }
+}

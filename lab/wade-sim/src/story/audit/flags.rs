@@ -36,8 +36,16 @@ pub(super) async fn check(
         if server.manner == Manner::Passive {
             continue;
         } else if client.is_flagged(&world.path("state")).await? {
-            flagged.insert(server.host, doubt_of(world, record, server, state)?);
-            continue;
+            if let Some(doubt) = doubt_of(world, record, server, state)? {
+                flagged.insert(server.host, doubt);
+                continue;
+            }
+            ensure!(
+                lacks_a_change_for_good(record, keyless, server.host),
+                "converge: {} still flags the state after an hour",
+                server.name
+            );
+            Limit::UnappliedChange.count(world);
         }
         let (other, theirs) = *first.get_or_insert((client, state));
         let ours = with_keyless(record, keyless, theirs, client.host, state);
@@ -50,8 +58,21 @@ pub(super) async fn check(
     Ok(flagged)
 }
 
-/// For a `server` that flags its `state`.
-fn doubt_of(world: &World, record: &Record, server: &Server, state: &NamedState) -> Result<Doubt> {
+/// Whether `host` holds a change of state behind a lost event, or some member cannot get the key of one (ruling 39).
+/// That explains its flag, and excuses nothing in its state.
+fn lacks_a_change_for_good(record: &Record, keyless: &BTreeSet<Id>, host: Host) -> bool {
+    record.entries().filter(|it| it.pdu.state_key.is_some()).any(|it| {
+        keyless.contains(&it.pdu.id()) || it.fate != Fate::Sound && it.holders.contains_key(&host)
+    })
+}
+
+/// For a `server` that flags its `state`. `None` if no limit puts any of that in doubt.
+fn doubt_of(
+    world: &World,
+    record: &Record,
+    server: &Server,
+    state: &NamedState,
+) -> Result<Option<Doubt>> {
     let (mut doubt, mut limits) = (Doubt::default(), Vec::new());
     if has_set_aside_a_change(record, server.host, state)? {
         limits.push(Limit::Contested);
@@ -75,9 +96,8 @@ fn doubt_of(world: &World, record: &Record, server: &Server, state: &NamedState)
         });
         doubt.add_slots_of(record, lacked.map(|it| it.pdu.id()));
     }
-    ensure!(!limits.is_empty(), "converge: {} still flags the state after an hour", server.name);
-    limits.into_iter().for_each(|limit| limit.count(world));
-    Ok(doubt)
+    limits.iter().for_each(|limit| limit.count(world));
+    Ok((!limits.is_empty()).then_some(doubt))
 }
 
 /// Whether `server` has a dispute that no history can end: its liar still differs, or the way back is lost.
