@@ -55,6 +55,7 @@ is the machine's load average.
 - [A deep fork is read once, and whoever causes a resolution pays for it](merging-deep-forks.md)
 - [Messages do not wait long for a state](showing-messages-early.md)
 - [A message that crosses its sender's mute stays hidden](messages-that-cross-a-mute.md)
+- [Being behind](being-behind.md)
 - [Nobody waits for a third server](never-kept-waiting.md)
 - [`/messages` has no event before its ancestors](the-order-of-history.md)
 - [A timeline has no message after one that is known to follow it](the-order-of-a-timeline.md)
@@ -86,6 +87,7 @@ is the machine's load average.
 - [One way out for events](one-way-out.md)
 - [What a server is given on a guess](giving-on-a-guess.md)
 - [Who reads follows from a state](who-reads.md)
+- [One gate decides who reads and acts](one-gate.md)
 - [One set of budgets](budgets.md)
 - [What a bound must refuse](what-a-bound-must-refuse.md)
 - [A room's share of the disk](a-rooms-share-of-the-disk.md)
@@ -137,11 +139,12 @@ is the machine's load average.
 - [What a waiting client holds](what-a-waiting-client-holds.md)
 - [Everyday requests beside Synapse](beside-synapse.md)
 - [Unread counts are worked out when a user looks](unread-counts.md)
+- [Unread counts go by places in history](places-in-history.md)
 - [The index files mentions](old-mentions.md)
 - [A receipt of an unknown user waits for full state](receipts-under-partial-state.md)
 - [Sliding sync is a window on the same sync](sliding-sync.md)
 - [A sliding client's first page reaches the late messages](late-messages-in-sliding-sync.md)
-- [The token says which rooms were flagged as interim](the-end-of-the-interim-flag.md)
+- [The token says which rooms were flagged as interim](the-end-of-the-interim-flag.md) (replaced)
 - [A device's own events stay out of gaps](own-events-in-gaps.md)
 - [Device lists across a partial join](device-lists.md)
 - [Files are streamed to a folder, and images are decoded one at a time](media.md)
@@ -160,7 +163,7 @@ is the machine's load average.
 
 - [A purged room is erased after a restart](moderation.md)
 - [Why a peer is unreachable, and who may know](peers-errors.md)
-- [Stopping a raid: reloads, ban lists and bans that redact](stopping-a-raid.md)
+- [Stopping a raid](stopping-a-raid.md)
 - [An export carries states beside its events](exporting.md)
 - [A policy server is asked between two turns of the writer](policy-servers.md)
 
@@ -172,6 +175,7 @@ is the machine's load average.
 - [The checker](the-checker.md)
 - [The simulator](the-simulator.md)
 - [What the simulator counts as a failure](simulator-sweeps.md)
+- [Making the simulator as strict as it was](stricter-seeds.md)
 - [The engine asserts its invariants after each commit](invariants.md)
 - [Checking from outside](checking-from-outside.md)
 - [What the audit's runs decided](the-audits-runs.md)
@@ -181,4 +185,5 @@ is the machine's load average.
 - [The known wrong answers, and what became of each](the-wrong-answers.md)
 - [The bugs found since 5cb5c065, and what became of each](bugs-since-5cb5c065.md)
 - [The bugs that were known at 9ad26035, and which of them stay](the-closed-lists.md)
+- [What testers found in 0.2.0](testers-of-0.2.md)
 - [The manual states the present, and each fact once](the-manual.md)

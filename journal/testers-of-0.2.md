@@ -1,0 +1,32 @@
+# What testers found in 0.2.0
+
+The work since `74815e76` had been tested only by its authors. Three testers each had `e546351d` for an hour, with the promises and the known bugs.
+Others then had half an hour with a group of fixes. A *find* is a script that breaks a promise on the real program, repeats, and passes without its trigger.
+
+## The finds
+
+| part | finds | what became of them |
+|---|---|---|
+| the core | 3 | Two were in bans that redact, [which are taken out](bugs/a-redacting-ban-that-lost-blanked-its-target.md). [Replaced state was shown across an absence](bugs/replaced-state-was-shown-across-an-absence.md). |
+| clients and bridges | 12 | Six were in bans that redact. The others are mended: [presence](bugs/presence-reached-a-stranger-through-a-partial-room.md), [a thread's count](bugs/a-thread-counted-replies-that-crossed-a-join.md), [a browser's moderators](bugs/a-browser-got-neither-members-nor-moderators.md), and [three in following an upgrade](bugs/following-an-upgrade-had-three-holes.md). |
+| the operator's tools | 10 | Five were in the export of a whole server, [which is taken out](exporting.md). [An imported room expired](bugs/an-imported-room-expired-at-once.md), [a standby kept its old settings](bugs/a-standby-took-over-with-its-old-settings.md) in two ways, and a restore without its ledger brought back rooms that were left. An export has the text of a redacted invite by email, which signatures need, so its page says so. |
+| the first fixes | 5 | Three were caused by a fix, wholly or in part, and two were left by one. All are mended: [a state redaction](bugs/a-redaction-stayed-if-its-sender-left-before-their-ban-came.md), [an invitee's preview](bugs/a-made-up-invite-opened-a-private-summary.md), [strangers' requests](bugs/a-stranger-asking-about-a-space-stalled-all-rooms.md), [walks of spaces](bugs/old-walks-crowded-out-new-ones.md) and [an admin's level](bugs/make-admin-gave-too-little-to-upgrade.md). |
+
+## What we learned
+
+Thirteen of the first 25 finds lay in two features that no release had. Each had been built beside the engine's rules, as a second way to hide a message and a second way to move a server.
+Mending them case by case would have kept both ways, so both went.
+
+A fix is as likely to have a bug as the code that it mends. Half an hour with the first fixes gave five finds, though each fix had a test that failed without it.
+
+## Leads that nobody has traced
+
+None of these has a script that repeats it. The first three are from runs under load with faults.
+
+- A kicked user stayed joined at home, unflagged, for all 55 s that were watched. The room was private, she had just rejoined, and her server lacked the kicker's key. Eight directed variants held. [Such a change is now flagged](being-behind.md), and the run was not repeated.
+- A rejoined server's scroll lacked 22 messages of shared history, 33 s after the last fault. It had first joined without two moderators' keys. Twelve directed variants held.
+- The interim flag stood on 17 servers of one room for all 90 s that were watched. The reason was not logged.
+- After a denial is lifted by SIGHUP, that server's messages from meanwhile are in `/messages`, and no sync has them or is `limited`. That happened three times in three.
+- A first screen skips a redaction whose key is lacking, without `incomplete`.
+- After a restore and a kill, a client with a lost token lacked one redaction that `/messages` has.
+- When PostgreSQL lost commits while both processes ran, the standby won the lease, and a lost logout, deactivation and quarantine were not redone.
