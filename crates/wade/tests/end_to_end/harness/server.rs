@@ -50,6 +50,7 @@ impl Server {
             .set("federation.tls_key", world.private_key())
             .set("federation.extra_ca", [world.authority()])
             .set("federation.allow_ips", ["127.0.0.1"])
+            .set("federation.notaries", [""; 0])
             .set("registration.mode", "open")
             .set("limits.rate_limits", false);
         server.use_new_schema();

@@ -8,6 +8,7 @@
 //! ```
 
 mod features;
+mod ledgers;
 mod pair;
 mod rejoined;
 mod stripped_state;
