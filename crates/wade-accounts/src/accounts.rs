@@ -9,7 +9,7 @@ use wade_appservices::Appservices;
 use wade_graph::Membership;
 use wade_http::{MatrixError, Result};
 use wade_store::{
-    Batch, Precaution, Store,
+    Batch, Store,
     accounts::{Account, NOTICES_LOCALPART},
 };
 
@@ -112,7 +112,7 @@ impl Accounts {
         let id = user_id.clone();
         let was_lost = move |store: &Store| -> Result<bool> {
             Ok(store.time_since_restore()?.is_some()
-                && (store.has_lost_account(&id)?
+                && (store.lost_name(&id)?.is_some()
                     || store
                         .memberships(&id)?
                         .iter()
@@ -123,19 +123,25 @@ impl Accounts {
                 "That name belongs to an account that was lost. Its owner can ask an admin for it";
             return Err(MatrixError::bad_request(ErrorCode::UserInUse, why));
         }
-        if self.store.read(|store| store.has_precaution(Precaution::RegistrationIsClosed)).await? {
+        self.check_registration_is_open().await?;
+        Ok(user_id)
+    }
+
+    /// It is closed after a loss that left no list of names, since any may be that of a lost account.
+    pub async fn check_registration_is_open(&self) -> Result<()> {
+        if self.store.read(Store::is_registration_closed).await? {
             return Err(MatrixError::forbidden(
                 "Registration is closed, since the list of accounts was lost. An admin can give you \
                  a name, or open it again",
             ));
         }
-        Ok(user_id)
+        Ok(())
     }
 
     /// Lets anybody pick a name again, after a loss that left no list of them.
     pub async fn open_registration(&self) -> Result<()> {
         let mut batch = Batch::default();
-        batch.set_precaution(Precaution::RegistrationIsClosed, false);
+        batch.set_registration_closed(false);
         Ok(self.store.commit(batch).await.map(drop)?)
     }
 
@@ -198,6 +204,10 @@ impl Accounts {
     /// An account that an application service registers. It is no newcomer.
     pub async fn create_for_appservice(&self, user_id: &UserId) -> Result<()> {
         check_not_reserved(user_id)?;
+        // A name that is reserved for it was nobody else's.
+        if self.appservices.check_may_register(None, user_id).is_ok() {
+            self.check_registration_is_open().await?;
+        }
         let account = Account { password_hash: None, is_admin: false, is_deactivated: false };
         let mut batch = Batch::default();
         batch.add_account(user_id, account, user_id.localpart());

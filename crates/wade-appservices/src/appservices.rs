@@ -181,6 +181,10 @@ impl Appservices {
 
     fn start_missing_feeds(&self) {
         let Feeds { sources: Some(sources), running } = &mut *self.feeds.lock() else { return };
+        wade_tasks::spawn(crate::feed::revise_backlogs_of_the_absent(
+            self.store.clone(),
+            sources.clone(),
+        ));
         for appservice in self.with_url() {
             let Entry::Vacant(place) = running.entry(appservice.id().to_owned()) else { continue };
             let (store, queries) = (self.store.clone(), self.outsiders_queries.clone());

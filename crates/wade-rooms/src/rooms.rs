@@ -1,7 +1,7 @@
 //! All the rooms of this server.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     sync::Arc,
 };
 
@@ -138,6 +138,13 @@ impl Rooms {
     pub fn set_join_as_lost(&self, room: &RoomId, user: &UserId, is_lost: bool) {
         let (mut joins, join) = (self.0.lost_joins.write(), (room.to_owned(), user.to_owned()));
         _ = if is_lost { joins.insert(join) } else { joins.remove(&join) };
+    }
+
+    /// The rooms for which [`Self::check_not_lost`] refuses.
+    pub fn lost(&self) -> BTreeSet<OwnedRoomId> {
+        let mut rooms = BTreeSet::from_iter(self.0.lost_joins.read().iter().map(|it| it.0.clone()));
+        rooms.retain(|id| self.check_not_lost(id, None).is_err());
+        rooms
     }
 
     /// Refuses while a lost join of `user`, or of anybody, may yet bring us back into the room.

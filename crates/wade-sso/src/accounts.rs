@@ -4,7 +4,7 @@ use ruma::{OwnedUserId, UserId};
 use tokio::sync::Mutex;
 use wade_accounts::Accounts;
 use wade_http::{MatrixError, Result};
-use wade_store::{Batch, Store};
+use wade_store::{Batch, LostName, Store};
 
 use crate::{ProviderSettings, claims::Person};
 
@@ -105,7 +105,12 @@ impl LinkedAccounts {
             return Err(MatrixError::forbidden("You have no account on this server"));
         }
         let name = person.claims.text(&provider.username_claim).unwrap_or_default();
-        let user = self.free_user_id(&localpart_for(name)).await?;
+        let (id, subject) = (provider.id.clone(), person.subject.clone());
+        let lost = self.store.read(move |store| store.lost_link(&id, &subject)).await?;
+        let user = match lost {
+            Some(user) if self.accounts.available(user.localpart()).await.is_ok() => user,
+            _ => self.free_user_id(&localpart_for(name)).await?,
+        };
         let (mut link, display_name) =
             (Batch::default(), person.claims.text(&provider.display_name_claim));
         link.link_external_id(&user, &provider.id, &person.subject);
@@ -116,11 +121,22 @@ impl LinkedAccounts {
     }
 
     async fn free_user_id(&self, name: &str) -> Result<OwnedUserId> {
+        self.accounts.check_registration_is_open().await?;
         let numbered = (2..=NAMESAKES).map(|number| format!("{name}{number}"));
         for name in [name.to_owned()].into_iter().chain(numbered) {
-            match self.accounts.available(&name).await {
-                Err(refusal) if refusal.status().is_client_error() => {}
-                outcome => return outcome,
+            let user = match self.accounts.available(&name).await {
+                Err(refusal) if refusal.status().is_client_error() => continue,
+                outcome => outcome?,
+            };
+            let id = user.clone();
+            match self.store.read(move |store| store.lost_name(&id)).await? {
+                None => return Ok(user),
+                Some(LostName::Linked) => {}
+                // It may be this person's, who would be tied to another name for good.
+                Some(LostName::OwnerUnknown) => {
+                    let why = "Your name belongs to an account that was lost. Ask an admin";
+                    return Err(MatrixError::forbidden(why));
+                }
             }
         }
         Err(MatrixError::forbidden("Your username cannot be used on this server"))

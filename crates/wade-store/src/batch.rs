@@ -19,6 +19,8 @@ pub struct Batch {
     pub(crate) marks: Vec<(RoomNumber, Vec<u8>)>,
     /// What the redactions among the statements name.
     pub(crate) targets: Vec<EventHash>,
+    /// What the lost redactions among them name.
+    pub(crate) owed_targets: Vec<EventHash>,
     /// What the commit records in the index of changes.
     pub(crate) touched: Vec<(Subject, Kind)>,
     /// What it writes to the ledger.

@@ -83,6 +83,7 @@ impl Committer {
     /// Also says whether it is the first in the queue, whose sender must see to a [`Self::flush`].
     pub(crate) fn enqueue(&self, batch: Batch) -> (oneshot::Receiver<Outcome>, bool) {
         batch.targets.iter().for_each(|&target| self.targets.add(target));
+        batch.owed_targets.iter().for_each(|&target| self.targets.add_owed(target));
         let ((reply, outcome), mut waiting) = (oneshot::channel(), self.waiting.lock());
         waiting.batches.push((batch, reply));
         (outcome, waiting.batches.len() == 1)

@@ -147,14 +147,11 @@ impl Batch {
         now: u64,
         kept: u32,
     ) {
-        // If it was sent, its room says so after a restore, or else has lost it and needs it again.
-        if outcome["event_id"].is_null() {
-            self.entries.push(Entry::DelayedEventNotSent(
-                event.id.clone(),
-                outcome.to_string(),
-                now,
-            ));
-        }
+        let id = event.id.clone();
+        self.entries.push(match outcome["event_id"].as_str().and_then(|it| it.try_into().ok()) {
+            Some(sent) => Entry::DelayedEventSent(id, sent, now),
+            None => Entry::DelayedEventNotSent(id, outcome.to_string(), now),
+        });
         self.set_outcome(&event.id, outcome.to_string(), now);
         self.push(
             "DELETE FROM delayed_events WHERE user_id = ?1 AND outcome IS NOT NULL

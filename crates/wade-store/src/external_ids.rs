@@ -2,7 +2,11 @@
 
 use ruma::{OwnedUserId, UserId};
 
-use crate::{Batch, Result, Store, value::params};
+use crate::{
+    Batch, Result, Store,
+    ledger_entry::{Digest, Entry},
+    value::params,
+};
 
 impl Store {
     pub fn user_with_external_id(
@@ -28,6 +32,7 @@ impl Store {
 impl Batch {
     /// The batch ends in a conflict if the subject has an account already.
     pub fn link_external_id(&mut self, user: &UserId, provider: &str, subject: &str) {
+        self.entries.push(Entry::Linked(user.to_owned(), Digest::of_person(provider, subject)));
         self.push("INSERT INTO external_ids VALUES (?1, ?2, ?3)", params![provider, subject, user]);
     }
 }

@@ -7,19 +7,27 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 use wade_graph::Membership;
 
+const ALL_PASSWORDS: &str = "all passwords";
+
 /// Stands for a secret, or for an address that its owner may want forgotten.
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Digest(String);
 
 impl Digest {
     pub(crate) fn of(text: &str) -> Self {
         Self(hex::encode(Sha256::digest(text)))
     }
+
+    pub(crate) fn of_person(provider: &str, subject: &str) -> Self {
+        Self::of(&format!("{provider:?} {subject}"))
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Entry {
     Created(OwnedUserId),
+    /// With a person at a provider of single sign-on.
+    Linked(OwnedUserId, Digest),
     PasswordHash(OwnedUserId, Option<String>),
     LoggedIn(OwnedUserId, OwnedDeviceId),
     Refreshed(OwnedUserId, OwnedDeviceId),
@@ -42,6 +50,10 @@ pub(crate) enum Entry {
     TokenUsed(Digest, u64),
     TokenRemoved(Digest),
     AdminTokenSpent([u8; 32]),
+    /// Also those of any copy that is restored later, unless they began after this.
+    AllSessionsEnded,
+    /// Likewise.
+    AllPasswordsRemoved,
     /// Because an earlier ledger was lost.
     RegistrationClosed(bool),
     /// With the admin, unless the block was lifted.
@@ -53,6 +65,8 @@ pub(crate) enum Entry {
     DelayedEventRestarted(String),
     /// Its ID, its outcome and the time.
     DelayedEventNotSent(String, String, u64),
+    /// Its ID, the event that it became and the time.
+    DelayedEventSent(String, OwnedEventId, u64),
     /// With the user's join, unless they are out.
     Membership(OwnedUserId, OwnedRoomId, Option<OwnedEventId>),
     /// An invite, a knock or the end of either, with the JSON of its `Outside`.
@@ -61,8 +75,14 @@ pub(crate) enum Entry {
     /// A type and a state key that one of our users has added to the state.
     NewSlot(OwnedRoomId, String, String),
     RoomPurged(OwnedRoomId),
+    PurgeUndone(OwnedRoomId),
     /// By one of our users, whom earlier builds did not name.
-    Redacted(OwnedRoomId, OwnedEventId, #[serde(default)] Option<OwnedUserId>),
+    Redacted(
+        OwnedRoomId,
+        OwnedEventId,
+        #[serde(default, skip_serializing_if = "Option::is_none")] Option<OwnedUserId>,
+    ),
+    RedactionUndone(OwnedEventId),
     /// How far a device has had its messages: a run with a position in it, and the number of the first
     /// message that it has not had. Earlier builds added the runs before that one.
     Received(OwnedUserId, OwnedDeviceId, Vec<(u64, u64)>, Option<u64>),
@@ -73,6 +93,7 @@ impl Entry {
     pub(crate) fn subject(&self) -> Option<String> {
         Some(match self {
             Self::Created(user) => creation_of(user),
+            Self::Linked(user, Digest(person)) => format!("link {user} {person}"),
             Self::PasswordHash(user, _) => format!("password {user}"),
             Self::LoggedIn(user, device)
             | Self::LoggedOut(user, device)
@@ -92,13 +113,17 @@ impl Entry {
             }
             Self::TokenUsed(Digest(token), _) => format!("uses {token}"),
             Self::AdminTokenSpent(hash) => format!("spent {}", hex::encode(hash)),
+            Self::AllSessionsEnded => "all sessions".to_owned(),
+            Self::AllPasswordsRemoved => ALL_PASSWORDS.to_owned(),
             Self::RegistrationClosed(_) => "registration".to_owned(),
             Self::RoomBlocked(room, _) => format!("block {room}"),
             Self::Quarantined(server, id, _) => format!("quarantine {server} {id}"),
             Self::UploadDeleted(_, id) => format!("upload {id}"),
             Self::DelayedEventsDropped(user) => format!("schedule {user}"),
             Self::DelayedEventRestarted(id) => format!("restart {id}"),
-            Self::DelayedEventNotSent(id, ..) => format!("outcome {id}"),
+            Self::DelayedEventNotSent(id, ..) | Self::DelayedEventSent(id, ..) => {
+                format!("outcome {id}")
+            }
             Self::Membership(user, room, Some(_)) | Self::Outside(user, room, ..) => {
                 format!("membership {user} {room}")
             }
@@ -107,8 +132,10 @@ impl Entry {
             Self::Received(..) => return None,
             Self::Peer(room, peer) => format!("peer {room} {peer}"),
             Self::NewSlot(room, kind, key) => format!("slot {room} {kind:?} {key}"),
-            Self::RoomPurged(room) => format!("purge {room}"),
-            Self::Redacted(_, event, _) => format!("redaction {event}"),
+            Self::RoomPurged(room) | Self::PurgeUndone(room) => format!("purge {room}"),
+            Self::Redacted(_, event, _) | Self::RedactionUndone(event) => {
+                format!("redaction {event}")
+            }
         })
     }
 
@@ -125,12 +152,25 @@ impl Entry {
             | Self::Reactivated(user) => Some(creation_of(user)),
             _ => None,
         };
-        self.subject().into_iter().chain(other)
+        let all = matches!(self, Self::PasswordHash(..)).then(|| ALL_PASSWORDS.to_owned());
+        self.subject().into_iter().chain(other).chain(all)
     }
 
-    /// Whether it takes away some of a room's history. A restore may be meant to undo that.
+    /// Whether it takes away some of a room's history, or says that a restore was meant to undo that.
     pub(crate) fn is_removal(&self) -> bool {
-        matches!(self, Self::RoomPurged(_) | Self::Redacted(..))
+        matches!(
+            self,
+            Self::RoomPurged(_)
+                | Self::PurgeUndone(_)
+                | Self::Redacted(..)
+                | Self::RedactionUndone(_)
+        )
+    }
+
+    /// The same in the shape that 9ad26035 reads, if that is another. An operator may go back to it.
+    pub(crate) fn in_earlier_shape(&self) -> Option<Self> {
+        let Self::Redacted(room, event, Some(_)) = self else { return None };
+        Some(Self::Redacted(room.clone(), event.clone(), None))
     }
 
     /// Whether it deletes what no later entry on its subject brings back.

@@ -48,6 +48,7 @@ mod owed_presence;
 mod owed_receipts;
 mod parallel;
 pub mod parked;
+mod pending_restore;
 pub mod postgres;
 mod precautions;
 mod profile_fields;
@@ -83,9 +84,11 @@ pub use self::{
     database::{Database, Succession, Transaction},
     delivery::Cursors,
     error::{Error, Result},
-    lost_entries::{BridgedEvent, LostExit, LostJoin, LostRedaction, LostRemovals},
+    lost_entries::{
+        BridgedEvent, LostExit, LostJoin, LostName, LostPrecautions, LostRedaction, LostRemovals,
+    },
     numbers::StreamPosition,
-    precautions::Precaution,
+    pending_restore::{Credentials, PendingRestore},
     runs::{Loss, Moment},
     sqlite::{Sqlite, SqliteFile, read_slowly_on_this_thread},
     store::Store,

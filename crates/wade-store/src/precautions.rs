@@ -1,65 +1,52 @@
-//! What stands in for the ledger after a loss of which none tells.
+//! What stands in for the ledger after a loss of which none tells. Each is an entry of the ledger itself,
+//! so that no later restore undoes it.
 
-use crate::{Batch, Moment, Result, Store, ledger_entry::Entry, value::params};
+use ruma::{OwnedDeviceId, OwnedUserId};
 
-#[derive(Clone, Copy)]
-pub enum Precaution {
-    /// The next start ends all sessions, unless it finds a ledger.
-    EndSessions,
-    /// The next start closes registration, unless it finds a ledger.
-    CloseRegistration,
-    /// Nobody picks a name of their own, since any may be that of a lost account.
-    RegistrationIsClosed,
-}
+use crate::{Batch, Result, Store, ledger_entry::Entry, value::params};
 
-impl Precaution {
-    fn name(self) -> &'static str {
-        match self {
-            Self::EndSessions => "end sessions",
-            Self::CloseRegistration => "close registration",
-            Self::RegistrationIsClosed => "registration is closed",
-        }
-    }
-}
+const REGISTRATION_IS_CLOSED: &str = "registration is closed";
 
 impl Store {
-    pub fn has_precaution(&self, precaution: Precaution) -> Result<bool> {
+    /// Whether nobody may pick a name of their own, since any may be that of a lost account.
+    pub fn is_registration_closed(&self) -> Result<bool> {
         let sql = "SELECT 1 FROM precautions WHERE name = ?1";
-        Ok(self.value::<i64>(sql, params![precaution.name()])?.is_some())
+        Ok(self.value::<i64>(sql, params![REGISTRATION_IS_CLOSED])?.is_some())
     }
 
-    /// Whether a ledger that had come as far as `moment` is older than this database, and so tells it nothing.
-    pub fn has_outgrown_ledger(&self, moment: Moment) -> Result<bool> {
-        let sql = "SELECT 1 FROM ledger_entries WHERE position > ?1 LIMIT 1";
-        Ok(self.has_seen(moment) && self.value::<i64>(sql, params![moment.position])?.is_some())
-    }
-
-    /// Adds to `batch` a soft logout of every device, which no later restore undoes.
-    pub fn revoke_all_sessions(&self, batch: &mut Batch) -> Result<()> {
-        let devices: Vec<(ruma::OwnedUserId, ruma::OwnedDeviceId)> =
-            self.rows("SELECT user_id, device_id FROM devices", params![])?;
-        for (user, device) in devices {
+    /// Adds to `batch` a soft logout of every device.
+    pub fn end_all_sessions(&self, batch: &mut Batch) -> Result<()> {
+        batch.entries.push(Entry::AllSessionsEnded);
+        for (user, device) in self.all_devices()? {
             batch.revoke_session(&user, &device);
+            // An earlier release, to which the operator may go back, reads only these.
             batch.entries.push(Entry::SessionRevoked(user, device));
         }
-        batch.push("DELETE FROM email_links", params![]);
+        batch.remove_all_email_links();
         Ok(())
+    }
+
+    pub(crate) fn all_devices(&self) -> Result<Vec<(OwnedUserId, OwnedDeviceId)>> {
+        self.rows("SELECT user_id, device_id FROM devices", params![])
     }
 }
 
 impl Batch {
-    pub fn set_precaution(&mut self, precaution: Precaution, is_set: bool) {
-        if let Precaution::RegistrationIsClosed = precaution {
-            self.entries.push(Entry::RegistrationClosed(is_set));
-        }
-        let sql = match is_set {
-            true => "INSERT INTO precautions VALUES (?1) ON CONFLICT DO NOTHING",
+    pub fn set_registration_closed(&mut self, is_closed: bool) {
+        self.entries.push(Entry::RegistrationClosed(is_closed));
+        let sql = match is_closed {
+            true => "INSERT INTO precautions (name) VALUES (?1) ON CONFLICT DO NOTHING",
             false => "DELETE FROM precautions WHERE name = ?1",
         };
-        self.push(sql, params![precaution.name()]);
+        self.push(sql, params![REGISTRATION_IS_CLOSED]);
     }
 
     pub fn remove_all_passwords(&mut self) {
+        self.entries.push(Entry::AllPasswordsRemoved);
         self.push("UPDATE accounts SET password_hash = NULL", params![]);
+    }
+
+    pub(crate) fn remove_all_email_links(&mut self) {
+        self.push("DELETE FROM email_links", params![]);
     }
 }

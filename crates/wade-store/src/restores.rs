@@ -45,14 +45,21 @@ impl Store {
         run.map_or(loss.shared, |run| StreamPosition(run.start.0 - 1))
     }
 
+    /// The last position that the history of a `lost` moment is sure to share with ours. [`Loss`] may only guess.
+    pub fn surely_shared_with(&self, lost: Moment) -> Option<StreamPosition> {
+        let next = self.runs.iter().skip_while(|run| run.number != lost.run).nth(1)?;
+        Some(lost.position.min(StreamPosition(next.start.0 - 1)))
+    }
+
     /// Whether what the server `signed` at that time is older than this database.
     pub fn is_younger_than(&self, signed: MilliSecondsSinceUnixEpoch) -> bool {
         self.runs[0].began() > signed.get().into()
     }
 
-    /// Whether an earlier run than this one began at `time` or later, in milliseconds since 1970.
-    pub(crate) fn has_run_since(&self, time: u64) -> bool {
-        self.runs.iter().nth_back(1).is_some_and(|run| run.began() >= time)
+    /// Whether a server began to run on this database at `time` or later, in milliseconds since 1970.
+    pub(crate) fn has_served_since(&self, time: u64) -> Result<bool> {
+        let end = self.last_served_position()?;
+        Ok(self.runs.iter().rfind(|run| run.start <= end).is_some_and(|run| run.began() >= time))
     }
 
     /// The last position of the earlier runs that began before `time`.

@@ -19,8 +19,8 @@ use wade_tasks::{Backoff, spawn};
 use crate::{
     data_dir::{OPERATOR_TOKEN_FILE, PEPPER_FILE},
     home::Home,
-    missing_ledger, owed_redactions,
     reload::{Reloadable, registration},
+    restoring::{Redone, owed_redactions},
     secrets::{new_token, parse_pepper},
     settings::{self, Settings},
     storage::Storage,
@@ -36,9 +36,8 @@ pub(crate) struct Assembled {
 }
 
 /// Builds the client API and the federation API, and starts the work behind them.
-pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assembled> {
+pub(crate) async fn assemble(settings: Settings, home: &Home, redone: Redone) -> Result<Assembled> {
     let Home { identity, store, storage } = home;
-    missing_ledger::take_precautions(home).await?;
     let ban_lists = watch::Sender::new(settings.chosen_ban_lists());
     let settings::Federation { outgoing, conduct, .. } = settings.federation;
     let allowing = |allow_ips| wade_net::Settings { allow_ips, ..outgoing.clone() };
@@ -63,8 +62,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
     let servers = outgoing.servers.clone();
     let transport = Transport::new(identity.clone(), outgoing)?;
     let uplink = transport.uplink().clone();
-    let rooms = home.open_rooms(&settings.media, Default::default()).await?;
-    missing_ledger::warn_if_registration_is_closed(home)?;
+    let rooms = redone.open_rooms(home).await?;
     spawn(erase_purged_rooms(store.clone()));
     let bans = BanLists::start(rooms.clone(), servers.clone(), ban_lists.subscribe()).await;
     bans.with_context(|| storage.cannot_use())?;

@@ -13,9 +13,11 @@ use wade_store::Sqlite;
 
 use crate::{secrets::key_version, text_file};
 
-/// Says that the database has been put back to an earlier copy. The next start removes it.
-/// `wade restore` names its backup there, so that it can go on after an interruption.
+/// Says that the database has been put back to an earlier copy. It goes once the rooms have heard of that.
+/// `wade restore` names its backup there, so that it can go on after an interruption. No server starts unless it is empty.
 pub(crate) const RESTORED_FILE: &str = "restored";
+/// What `wade restored` writes there.
+pub(crate) const BY_RESTORED: &str = "wade restored";
 /// Says that a database which holds no server yet is meant for an import from Synapse.
 pub(crate) const IMPORTING_FILE: &str = "importing";
 /// Says that the server is in PostgreSQL, so that a command which lacks its URL does not turn to SQLite.

@@ -14,6 +14,7 @@ use crate::{
     data_dir::DataDir,
     home::Home,
     listener::Connection,
+    restoring::Redone,
     settings::Settings,
     storage::Storage,
 };
@@ -37,7 +38,9 @@ impl Embedded {
         let storage = Storage::local(DataDir::open(&settings.data_dir)?)?;
         let home = Home::open_with(storage, &settings.server_name, |_| Ok(store)).await?;
         let connections = Connections::new(settings.trusted_proxies.clone());
-        let Assembled { client_api, federation_api, .. } = assemble(settings, &home).await?;
+        let redone = Redone::on(&home, &settings.media).await?;
+        let Assembled { client_api, federation_api, .. } =
+            assemble(settings, &home, redone).await?;
         Ok(Self { client_api, federation_api, connections, _home: home })
     }
 

@@ -1,19 +1,19 @@
 //! A server's own things, opened from its storage: who it is, and what it keeps.
 
-use std::{fs, path::PathBuf, sync::Arc};
+use std::{fs, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use ruma::ServerName;
 use wade_graph::Identity;
+use wade_limits::encryption::CLAIMED_KEYS;
 use wade_rooms::Rooms;
-use wade_store::{Batch, Precaution, Store};
+use wade_store::{Batch, Credentials, PendingRestore, Store};
 
 use crate::{
     damaged_log,
-    data_dir::{IMPORTING_FILE, RESTORED_FILE, SIGNING_KEY_FILE, UNUSED_KEY_FILE},
+    data_dir::{BY_RESTORED, IMPORTING_FILE, RESTORED_FILE, SIGNING_KEY_FILE, UNUSED_KEY_FILE},
     last_commit::LastCommit,
     ledger,
-    removals::{Removals, name_closed_rooms},
     secrets::{key_version, new_signing_key},
     storage::Storage,
 };
@@ -26,6 +26,23 @@ pub(crate) struct Home {
 
 impl Home {
     pub(crate) async fn open(storage: Storage, server_name: &ServerName) -> Result<Self> {
+        let home = Self::open_to_restore(storage, server_name).await?;
+        // The operator's choices may not have been recorded.
+        let origin = fs::read_to_string(home.storage.folder.path().join(RESTORED_FILE));
+        let origin = origin.unwrap_or_default();
+        ensure!(
+            origin.is_empty(),
+            "the restore into {} is not complete; run `wade {}` again",
+            home.storage,
+            if origin == BY_RESTORED { "restored" } else { "restore" }
+        );
+        Ok(home)
+    }
+
+    pub(crate) async fn open_to_restore(
+        storage: Storage,
+        server_name: &ServerName,
+    ) -> Result<Self> {
         Self::open_with(storage, server_name, Storage::open_store).await
     }
 
@@ -34,7 +51,7 @@ impl Home {
     pub(crate) async fn open_stopped(storage: Storage, server_name: &ServerName) -> Result<Self> {
         let home = Self::open(storage, server_name).await?;
         let Self { store, storage, .. } = &home;
-        if store.follows_a_restore()? && !home.has_gone_back(&ledger::readable(&storage.folder))? {
+        if store.follows_a_restore()? && !home.has_gone_back()? {
             let mut batch = Batch::default();
             store.note_restore(&mut batch);
             store.commit(batch).await.with_context(|| storage.cannot_use())?;
@@ -114,7 +131,9 @@ impl Home {
                         "{path} is older than the database, so rooms may have been lost"
                     );
                     store.note_restore(&mut batch);
-                    batch.set_precaution(Precaution::CloseRegistration, true);
+                    let asked =
+                        PendingRestore { credentials: Credentials::Keep, ..Default::default() };
+                    store.set_pending_restore(Some(asked), &mut batch);
                 }
                 store.commit(batch).await?;
             }
@@ -127,9 +146,10 @@ impl Home {
         Ok(Self { identity: Arc::new(identity), store, storage })
     }
 
-    /// Whether the data folder or one of the `ledgers` shows a loss that has yet to be dealt with.
-    fn has_gone_back(&self, ledgers: &[PathBuf]) -> Result<bool> {
+    /// Whether the data folder or a ledger shows a loss that has yet to be dealt with.
+    fn has_gone_back(&self) -> Result<bool> {
         let Self { store, storage, .. } = self;
+        let ledgers = ledger::readable(&storage.folder);
         let notes = ledgers.iter().map(|folder| LastCommit::in_ledger(folder, store));
         for note in notes.chain([LastCommit::of(storage)]) {
             if note.shows_new_loss(store).with_context(|| storage.cannot_use())? {
@@ -139,74 +159,39 @@ impl Home {
         Ok(false)
     }
 
-    /// If the database is known to be older than it was, this sees to it that no one-time key is handed
-    /// out twice, that no session comes back, and that no room signs before it has caught up.
-    pub(crate) async fn open_rooms(
-        &self,
-        media: &wade_media::Settings,
-        removals: Removals,
-    ) -> Result<Rooms> {
-        let Self { identity, store, storage } = self;
-        let restored = storage.folder.path().join(RESTORED_FILE);
-        let is_restored = restored.try_exists()?;
-        let ledgers = ledger::readable(&storage.folder);
-        let has_gone_back = self.has_gone_back(&ledgers)?;
-        if has_gone_back && !is_restored {
-            tracing::error!("the database has lost commits, and is treated as a restored backup");
-        }
-        let is_new_loss = is_restored || has_gone_back || storage.has_lost_commits()?;
-        // Another process may have dealt with the loss, without what only these ledgers have.
-        let mut notes = ledgers.iter().filter_map(|it| LastCommit::in_ledger(it, store).read());
-        // On PostgreSQL the copy comes from a dump, or the loss from a failover that nobody chose.
-        let (removals, mut lost) = (removals.with_backup_if(storage.lease().is_some()), None);
-        if is_new_loss || notes.any(|moment| !store.has_seen(moment)) {
-            lost = Some(removals.purge_again(store, &ledgers).await?);
-            self.redo_lost_entries(&ledgers, media).await?;
-        }
-        name_closed_rooms(store)?;
-        // Only now, since they remember who is erased.
-        let rooms = Rooms::open(store.clone(), identity.clone()).await;
-        let rooms = rooms.with_context(|| storage.cannot_use())?;
-        if let Some(lost) = lost {
-            removals.redact_again(lost, store, &rooms).await?;
-        }
-        if is_new_loss {
-            for room in rooms.all() {
-                room.begin_catching_up().await?;
-            }
-            for (room, exits) in store.lost_exits(&ledgers)? {
-                if let Some(room) = rooms.get(&room) {
-                    room.record_lost_exits(exits).await?;
-                }
-            }
-            // After the rooms, since the note says that the loss has been dealt with.
-            let mut batch = Batch::default();
-            store.count_delays_afresh(&ledgers, &mut batch)?;
-            batch.distrust_restored_keys();
-            store.note_restore(&mut batch);
-            store.commit(batch).await.with_context(|| storage.cannot_use())?;
-            // Last, so that a crash has it all done again.
-            storage.forget_lost_commits()?;
-            LastCommit::writable(storage).note(store);
-            if is_restored {
-                fs::remove_file(restored)?;
-            }
-        }
-        Ok(rooms)
+    /// Whether the database is known to be older than it was, and its rooms have yet to hear of that.
+    pub(crate) fn has_new_loss(&self) -> Result<bool> {
+        let is_restored = self.storage.folder.path().join(RESTORED_FILE).try_exists()?;
+        Ok(is_restored || self.has_gone_back()? || self.storage.has_lost_commits()?)
     }
 
-    async fn redo_lost_entries(
-        &self,
-        ledgers: &[PathBuf],
-        media: &wade_media::Settings,
-    ) -> Result<()> {
-        let mut batch = Batch::default();
-        let deleted = self.store.redo_lost_entries(ledgers, &mut batch)?;
-        self.store.commit(batch).await.with_context(|| self.storage.cannot_use())?;
-        for file in deleted {
-            // Unless a backup has brought it back, it is gone already.
-            fs::remove_file(wade_media::path_of(&media.folder, &file)).ok();
+    /// After a new loss, this sees to it that no one-time key is handed out twice, and that no room signs
+    /// before it has caught up. To show or serve anything, go through [`crate::restoring::Redone`].
+    pub(crate) async fn open_rooms(&self) -> Result<Rooms> {
+        let Self { identity, store, storage } = self;
+        let rooms = Rooms::open(store.clone(), identity.clone()).await;
+        let rooms = rooms.with_context(|| storage.cannot_use())?;
+        if !self.has_new_loss()? {
+            return Ok(rooms);
         }
-        Ok(())
+        let is_restored = storage.folder.path().join(RESTORED_FILE).try_exists()?;
+        if !is_restored && self.has_gone_back()? {
+            tracing::error!("the database has lost commits, and is treated as a restored backup");
+        }
+        for room in rooms.all() {
+            room.begin_catching_up().await?;
+        }
+        let discarded = store.read(|store| store.discard_one_time_keys(CLAIMED_KEYS)).await;
+        discarded.with_context(|| storage.cannot_use())?;
+        // After the rooms, since the note says that the loss has been dealt with.
+        let mut batch = Batch::default();
+        batch.distrust_restored_keys();
+        store.note_restore(&mut batch);
+        store.commit(batch).await.with_context(|| storage.cannot_use())?;
+        // Last, so that a crash has it all done again.
+        storage.forget_lost_commits()?;
+        LastCommit::writable(storage).note(store);
+        storage.folder.remove(RESTORED_FILE)?;
+        Ok(rooms)
     }
 }

@@ -7,7 +7,6 @@ mod admin_api;
 mod assembly;
 mod availability;
 mod backup;
-mod catching_up;
 mod damaged_log;
 mod data_dir;
 mod disk;
@@ -29,13 +28,11 @@ mod lost_keys;
 mod memory;
 mod metrics;
 mod migrate;
-mod missing_ledger;
 mod moderation;
 mod one_port;
-mod owed_redactions;
 mod process;
 mod reload;
-mod removals;
+mod restoring;
 mod rotate_key;
 mod secrets;
 mod serve;
@@ -53,7 +50,7 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 
 pub use crate::embedded::Embedded;
-use crate::{catching_up::Choices, settings::Settings};
+use crate::{restoring::Choices, settings::Settings};
 
 /// A Matrix homeserver that joins huge rooms in seconds.
 #[derive(Parser)]
@@ -160,14 +157,14 @@ fn run_with(settings: Settings, command: Configured) -> Result<()> {
         Configured::Backup(backup) => backup::backup(&settings, backup),
         Configured::Restore { folder, choices } => {
             backup::restore(&settings, &folder).and_then(|()| {
-                runtime.block_on(catching_up::restored(&settings, Some(&folder), choices))
+                runtime.block_on(restoring::restored(&settings, Some(&folder), choices))
             })
         }
         Configured::Restored(choices) => {
-            runtime.block_on(catching_up::restored(&settings, None, choices))
+            runtime.block_on(restoring::restored(&settings, None, choices))
         }
         Configured::SignAnyway { room } => {
-            runtime.block_on(catching_up::sign_anyway(&settings, room))
+            runtime.block_on(restoring::sign_anyway(&settings, room))
         }
         Configured::Migrate { without_long_keys } => migrate::migrate(&settings, without_long_keys),
     };

@@ -107,7 +107,8 @@ fn inherit_ledgers(
             old_keys.get(&it.id).is_some_and(|old| old.as_bytes() == it.key.as_bytes())
         };
         let lineage = other.file_stem().and_then(|it| it.to_str()?.parse().ok());
-        let is_ours = if lineage > Some(store.lineage()) {
+        let is_younger = lineage > Some(store.lineage());
+        let is_ours = if is_younger {
             theirs.iter().any(|it| is_listed(it) || is_in_use(it) || is_named(it))
         } else {
             let has_kept_key = store.began_as_a_restore()?;
@@ -131,8 +132,8 @@ fn inherit_ledgers(
         fs::write(ours, String::from_iter(theirs.iter().chain(later).map(Listed::line)))?;
         File::open(ours)?.sync_all()?;
         let [from, to] = [&other, ours].map(|it| it.with_extension(LAST_COMMIT_FILE));
-        if from.try_exists()? && !to.try_exists()? {
-            // It shows that the ledger has outlived the loss.
+        if !is_younger && from.try_exists()? && !to.try_exists()? {
+            // It shows that the ledger has outlived the loss. That of a younger database may have begun after it.
             fs::copy(from, to)?;
         }
         // Last, so that a crash has it all done again.

@@ -24,6 +24,7 @@ use crate::{
     metrics::Metrics,
     one_port::one_port,
     process,
+    restoring::Redone,
     rotate_key::refuse_retired_key,
     settings::Settings,
     storage::Storage,
@@ -100,6 +101,7 @@ async fn start_and_serve(settings: Settings, starting_on: &mut Option<Postgres>)
 
     let ledger = ledger::writable(&home.storage.folder);
     lost_keys::follow_ledger(&mut home, &ledger, &settings.federation.conduct.old_keys).await?;
+    let redone = Redone::on(&home, &settings.media).await?;
     let note_in_ledger = LastCommit::in_ledger(&ledger, &home.store);
     let last_kept = note_in_ledger.read();
     let kept = home.store.read(move |store| store.keep_ledger_in(ledger, last_kept)).await;
@@ -108,7 +110,7 @@ async fn start_and_serve(settings: Settings, starting_on: &mut Option<Postgres>)
     let (peers_too, clients_too) =
         (settings.client_serves_federation, settings.federation.serve_clients);
     let Assembled { client_api, federation_api, monitor, clock, uplink, reloadable } =
-        assemble(settings, &home).await?;
+        assemble(settings, &home, redone).await?;
     // Before any request, since a restore takes a ledger without this note for none.
     if last_kept.is_none() && home.store.complete_ledger() {
         note_in_ledger.note(&home.store);

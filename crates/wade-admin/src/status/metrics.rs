@@ -39,7 +39,9 @@ impl Monitor {
 
         if let Ok(behind) = self.store.read(move |_| catching_up(rooms)).await {
             let worst = behind.first().map_or(0.0, |(_, lag)| lag.as_secs_f64());
-            gauge!("wade_rooms_catching_up").set(behind.len() as f64);
+            let mut ids = self.rooms.lost();
+            ids.extend(behind.iter().map(|(room, _)| room.id().to_owned()));
+            gauge!("wade_rooms_catching_up").set(ids.len() as f64);
             gauge!("wade_worst_room_lag_seconds").set(worst);
             let lags = behind.iter().map(|(room, lag)| (room.id().as_str(), lag.as_secs()));
             text += &series("wade_room_lag_seconds", "room", lags.take(ROOMS_NAMED));

@@ -9,6 +9,7 @@
 //! aside: it stays saved, and is tried again rarely, while the rest go on. An item that causes an internal
 //! error is only suspected until the service has taken a later one, so an outage changes no order.
 
+mod absent;
 mod changes;
 mod encryption;
 mod ephemeral;
@@ -35,6 +36,7 @@ use wade_store::{
 };
 use wade_tasks::Backoff;
 
+pub(crate) use self::absent::revise_backlogs_of_the_absent;
 use self::{reader::Reader, transaction::Step};
 use crate::{
     Appservice,
@@ -364,7 +366,8 @@ impl Feed {
     async fn offer(&self, transaction: &mut SavedTransaction) -> Result<Result<(), Failure>> {
         let (appservice, sources) = (self.appservice.clone(), self.sources.clone());
         let body = transaction.body.clone();
-        let revised = self.store.read(move |_| revision::revised(&appservice, &sources, &body));
+        let revised =
+            self.store.read(move |_| revision::revised(Some(&appservice), &sources, &body));
         if let Some(body) = revised.await? {
             transaction.body = body;
             let mut batch = Batch::default();
@@ -380,11 +383,14 @@ impl Feed {
     }
 
     async fn note_as_taken(&self, body: &str) -> Result<()> {
-        let (appservice, ids) = (self.appservice.id(), transaction::whole_events(body));
-        let events = Vec::from_iter(ids.iter().map(|id| BridgedEvent::new(appservice, id)));
-        let is_empty = events.is_empty();
-        let note = move |store: &Store| Result::<_>::Ok(store.note_as_bridged(events));
-        if !is_empty && let Err(error) = self.store.read(note).await? {
+        let (appservice, rooms) = (self.appservice.id(), self.sources.rooms.clone());
+        let (name, body) = (appservice.to_owned(), body.to_owned());
+        let note = move |store: &Store| {
+            let ids = transaction::whole_events(&rooms, &body);
+            let events = Vec::from_iter(ids.iter().map(|id| BridgedEvent::new(&name, id.as_str())));
+            Result::<_>::Ok(if events.is_empty() { Ok(()) } else { store.note_as_bridged(events) })
+        };
+        if let Err(error) = self.store.read(note).await? {
             tracing::debug!(appservice, "a restore could send it events again: {error}");
         }
         Ok(())

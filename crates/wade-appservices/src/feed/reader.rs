@@ -134,7 +134,12 @@ impl Reader {
         for (user, record) in store.outside_memberships(since, until)? {
             // In a room that we follow, the same event comes through the graph.
             let room = self.sources.rooms.get(&record.room_id);
-            if self.appservice.has_user(&user) && room.is_none_or(|room| !room.status().is_live()) {
+            let id = record.event_id.as_ref();
+            let id = id.map(|it| BridgedEvent::new(self.appservice.id(), it.as_str()));
+            if self.appservice.has_user(&user)
+                && id.is_none_or(|it| !self.taken.contains(&it))
+                && room.is_none_or(|room| !room.status().is_live())
+            {
                 events::add_outside(record, &self.sources.servers, step);
             }
         }

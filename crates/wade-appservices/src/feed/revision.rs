@@ -19,9 +19,9 @@ use super::{
 };
 use crate::Appservice;
 
-/// `None` if `body` is right as it is.
+/// `None` if `body` is right as it is. For a service that is not registered, it only applies redactions.
 pub(super) fn revised(
-    appservice: &Appservice,
+    appservice: Option<&Appservice>,
     sources: &Sources,
     body: &str,
 ) -> Result<Option<String>> {
@@ -30,7 +30,7 @@ pub(super) fn revised(
     for list in ["events", "de.sorunome.msc2409.to_device"] {
         let Some(mut items) = field::<Vec<Fields>>(&body, list) else { continue };
         let count = items.len();
-        items.retain(|item| !is_denied(appservice, sources, item));
+        items.retain(|item| appservice.is_none_or(|it| !is_denied(it, sources, item)));
         has_changed |= items.len() < count;
         for item in &mut items {
             let room = field::<OwnedRoomId>(item, "room_id");

@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ruma::{OwnedDeviceId, OwnedUserId};
+use ruma::{OwnedEventId, OwnedRoomId};
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use wade_encryption::KeyStock;
+use wade_rooms::Rooms;
 use wade_store::StreamPosition;
 
 use crate::Registration;
@@ -163,11 +165,12 @@ impl<'a> Body<'a> {
     }
 }
 
-/// The IDs of the events in `body`, but for blank ones, which are sent again when they come whole.
-pub(super) fn whole_events(body: &str) -> Vec<String> {
+/// The IDs of the events in `body`, but for stripped ones, which are sent again when they come whole. This blocks.
+pub(super) fn whole_events(rooms: &Rooms, body: &str) -> Vec<OwnedEventId> {
     #[derive(Deserialize)]
     struct Event<'a> {
-        event_id: String,
+        room_id: OwnedRoomId,
+        event_id: OwnedEventId,
         #[serde(borrow)]
         content: &'a RawValue,
     }
@@ -177,5 +180,14 @@ pub(super) fn whole_events(body: &str) -> Vec<String> {
         events: Vec<Event<'a>>,
     }
     let Events { events } = serde_json::from_str(body).unwrap_or_default();
-    events.into_iter().filter(|it| it.content.get() != "{}").map(|it| it.event_id).collect()
+    let was_sent_empty = |event: &Event| {
+        let stored =
+            rooms.get(&event.room_id).and_then(|room| room.view().find(&event.event_id).ok()?);
+        stored.is_some_and(|it| it.content().get() == "{}" && !it.lacks_content())
+    };
+    events
+        .into_iter()
+        .filter(|it| it.content.get() != "{}" || was_sent_empty(it))
+        .map(|it| it.event_id)
+        .collect()
 }

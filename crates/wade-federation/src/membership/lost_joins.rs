@@ -32,6 +32,9 @@ impl Remote {
             joins.unwrap_or_default().into_iter().partition(|it| it.peers.is_empty());
         stream::iter(&alone).for_each_concurrent(JOINS_AT_ONCE, |it| self.take_back(it)).await;
         joins.iter().for_each(|it| self.rooms.set_join_as_lost(&it.room, &it.user, true));
+        for room in self.rooms.lost() {
+            tracing::warn!(%room, "the room was lost with the disk, and answers 503 until it is back");
+        }
         spawn_worker("lost joins", self.clone().recall_all(joins, reminders));
     }
 

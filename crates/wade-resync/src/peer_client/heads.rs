@@ -85,8 +85,12 @@ impl PeerClient {
         }
         let mut request = make_join::Request::new(self.room.id().to_owned(), member);
         request.ver = vec![self.room.version().id()];
-        let template =
-            serde_json::from_str(self.send_within(request, TEMPLATE_LIMITS).await?.event.get());
+        let answer = self.send_within(request, TEMPLATE_LIMITS).await.map_err(|failure| {
+            // Only these words tell a Synapse whose state is partial from one that is not in the room.
+            let words = failure.refusal().and_then(|it| it.message.as_deref()).unwrap_or_default();
+            if words.contains("not fully joined") { Failure::Behind } else { failure }
+        });
+        let template = serde_json::from_str(answer?.event.get());
         let Template { prev_events } =
             template.map_err(|flaw| Failure::bad_answer(&self.server, flaw))?;
         Ok(prev_events)

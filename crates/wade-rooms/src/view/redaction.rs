@@ -3,12 +3,12 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use ruma::OwnedEventId;
+use ruma::{OwnedEventId, events::TimelineEventType};
 use wade_graph::{AuthEvents, Draft, Event, EventIndex, Graph, PackedPdu};
 
 use crate::{
     KnownHashes, PackedEvent, Result, View,
-    redactions::{is_by_same_server, may_redact, target_of},
+    redactions::{is_by_same_server, may_be_withheld, may_redact, target_of},
 };
 
 const BULK: usize = 512;
@@ -33,8 +33,8 @@ impl View {
     pub fn shown(&self, event: Arc<Event>) -> Result<Shown> {
         let Some(redaction) = self.cache.redaction_of(&event)? else {
             let sticky_until_ms = self.sticky_until_ms(&event)?;
-            let event =
-                if self.withholds(event.index) { self.cache.redacted_copy(&event) } else { event };
+            let is_hidden = self.withholds(event.index) || self.awaits_lost_redaction(&event);
+            let event = if is_hidden { self.cache.redacted_copy(&event) } else { event };
             return Ok(Shown { event, redacted_because: None, sticky_until_ms });
         };
         // A redaction's reason can be redacted too.
@@ -52,6 +52,12 @@ impl View {
         self.status.withheld_state.contains(&event)
     }
 
+    /// Whether one of our users had redacted it, before a disk was lost.
+    fn awaits_lost_redaction(&self, event: &Event) -> bool {
+        self.store().is_redaction_owed(event.hash())
+            && *event.kind() != TimelineEventType::RoomCreate
+    }
+
     /// The form in which another server gets an event. An ACL stays in force though it is redacted, since
     /// what is left of it denies everybody. So a server that comes later needs all of it. A redaction without a reason
     /// would lose only its target, which a server that has missed it needs.
@@ -59,7 +65,10 @@ impl View {
         &self,
         Shown { event, redacted_because, .. }: Shown,
     ) -> Result<Arc<Event>> {
-        if redacted_because.is_none() || !event.is_server_acl() && !event.is_redaction() {
+        if redacted_because.is_none() && self.awaits_lost_redaction(&event) {
+            let whole = self.event(event.index)?;
+            return Ok(if may_be_withheld(&whole) { event } else { whole });
+        } else if redacted_because.is_none() || !event.is_server_acl() && !event.is_redaction() {
             return Ok(event);
         }
         let whole = self.event(event.index)?;

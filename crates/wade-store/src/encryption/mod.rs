@@ -19,10 +19,9 @@ use crate::{Batch, value::params};
 const VERSIONS_SKIPPED: std::ops::Range<u32> = 100_000..1_000_000_000;
 
 impl Batch {
-    /// For a database that has been put back to an earlier copy. One-time keys may have been handed
-    /// out since, so all are discarded, and devices upload new ones.
+    /// For a database that has been put back to an earlier copy. Call
+    /// [`crate::Store::discard_one_time_keys`] too.
     pub fn distrust_restored_keys(&mut self) {
-        self.push("DELETE FROM one_time_keys", params![]);
         self.push("UPDATE fallback_keys SET is_used = 1", params![]);
         self.renew_device_lists();
     }

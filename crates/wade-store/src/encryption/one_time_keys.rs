@@ -88,6 +88,27 @@ impl Store {
                    WHERE user_id = ?1 AND device_id = ?2";
         Ok(self.rows(sql, params![user, device])?.into_iter().collect())
     }
+
+    /// For a database that has been put back to an earlier copy. Any of them may have been handed out since,
+    /// so all count as [claimed](Batch::claim_one_time_keys), and devices upload new ones. This blocks.
+    pub fn discard_one_time_keys(&self, kept: u32) -> Result<()> {
+        let sql = "SELECT user_id, device_id, algorithm, name, json FROM one_time_keys LIMIT 10000";
+        loop {
+            // A claim takes one key of each device.
+            let (mut claims, mut batch) = (Vec::<KeyByDevice>::new(), Batch::default());
+            for (user, device, algorithm, name, json) in self.rows(sql, params![])? {
+                let owner = (user, device);
+                let nth = claims.partition_point(|it| it.contains_key(&owner));
+                claims.resize_with(claims.len().max(nth + 1), KeyByDevice::new);
+                claims[nth].insert(owner, OneTimeKey { algorithm, name, json });
+            }
+            if claims.is_empty() {
+                return Ok(());
+            }
+            claims.iter().for_each(|keys| batch.claim_one_time_keys(keys, kept));
+            self.commit_blocking(batch)?;
+        }
+    }
 }
 
 impl Batch {

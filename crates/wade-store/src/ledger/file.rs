@@ -22,8 +22,22 @@ pub(crate) fn read_all(files: impl IntoIterator<Item = PathBuf>) -> Result<Vec<L
         let unreadable = |error| Error::Failed(format!("cannot read {}: {error}", file.display()));
         lines.extend(read::<Line>(&file).map_err(unreadable)?);
     }
-    lines.sort_by_key(|&(number, _)| number);
-    Ok(lines)
+    Ok(in_order(lines))
+}
+
+/// Oldest first. Of the lines with one number, it keeps one that names a redaction's sender.
+pub(crate) fn in_order(mut lines: Vec<Line>) -> Vec<Line> {
+    lines.sort_by_key(|(number, entry)| (*number, matches!(entry, Entry::Redacted(.., None))));
+    // The accounts from before the ledger are all at 0.
+    lines.dedup_by(|one, other| one.0 == other.0 && one.0 > 0);
+    lines
+}
+
+/// Gives the file, which has yet to be synced.
+pub(crate) fn append_entries(file: &Path, lines: &[Line]) -> io::Result<File> {
+    let earlier = lines.iter().filter_map(|(number, it)| Some((*number, it.in_earlier_shape()?)));
+    let earlier = Vec::from_iter(earlier);
+    append(file, &Vec::from_iter(lines.iter().chain(&earlier)))
 }
 
 pub(crate) fn read<L: DeserializeOwned>(file: &Path) -> io::Result<Vec<L>> {
@@ -51,8 +65,8 @@ pub(crate) fn append(file: &Path, lines: &[impl Serialize]) -> io::Result<File> 
 
 /// Drops all but each device's latest refresh and acknowledgement, and each outdated invite or knock. Gives the new size.
 pub(crate) fn compact(file: &Path) -> io::Result<u64> {
-    let (mut lines, mut seen) = (read::<Line>(file)?, HashSet::new());
-    lines.sort_by_key(|&(number, _)| std::cmp::Reverse(number));
+    let (mut lines, mut seen) = (in_order(read(file)?), HashSet::new());
+    lines.reverse();
     let (count, mut devices) = (lines.len(), HashSet::new());
     lines.retain(|(_, it)| match it {
         Entry::Received(user, device, ..) => devices.insert((user.clone(), device.clone())),
@@ -64,7 +78,7 @@ pub(crate) fn compact(file: &Path) -> io::Result<u64> {
     lines.reverse();
     let draft = file.with_added_extension("draft");
     fs::remove_file(&draft).ok();
-    append(&draft, &lines)?.sync_all()?;
+    append_entries(&draft, &lines)?.sync_all()?;
     fs::rename(draft, file)?;
     File::open(file.with_file_name("."))?.sync_all()?;
     Ok(fs::metadata(file)?.len())

@@ -8,7 +8,7 @@
 pub(crate) mod file;
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     io,
     path::PathBuf,
     sync::{
@@ -22,7 +22,7 @@ use ruma::{MilliSecondsSinceUnixEpoch, OwnedUserId};
 
 use crate::{
     Batch, StreamPosition,
-    ledger_entry::Entry,
+    ledger_entry::{Digest, Entry},
     value::{Key, params},
 };
 
@@ -32,6 +32,14 @@ const SMALLEST_TO_COMPACT: u64 = 1 << 20;
 /// An entry after its number. That is higher than any which the process knows of, whatever its clock says.
 /// It is at least the time in microseconds, which orders the entries of processes that knew nothing of each other.
 pub(crate) type Line = (u64, Entry);
+
+pub(crate) fn next_number(last: &mut u64) -> u64 {
+    *last = (*last + 1).max(u64::from(MilliSecondsSinceUnixEpoch::now().get()) * 1000);
+    *last
+}
+
+/// The accounts that it knows, each with the people whom single sign-on has let into it.
+pub(crate) type Names = HashMap<OwnedUserId, Vec<Digest>>;
 
 pub(crate) struct Ledger {
     pub(crate) folder: PathBuf,
@@ -44,7 +52,7 @@ pub(crate) struct Ledger {
     /// Whether the file may have an invite or a knock that a later entry has outdated.
     may_be_untidy: AtomicBool,
     /// It is read at the first need.
-    pub(crate) names: OnceLock<HashSet<OwnedUserId>>,
+    pub(crate) names: OnceLock<Names>,
     /// The delayed events whose restarts need not be noted again.
     restarted: Mutex<HashSet<String>>,
 }
@@ -71,9 +79,7 @@ impl Ledger {
             {
                 continue;
             }
-            let mut last = self.last_number.lock();
-            *last = (*last + 1).max(u64::from(MilliSecondsSinceUnixEpoch::now().get()) * 1000);
-            lines.push((*last, entry));
+            lines.push((next_number(&mut self.last_number.lock()), entry));
         }
         lines.iter().for_each(|line| batch.keep_copy_of(line));
         lines
@@ -110,7 +116,7 @@ impl Ledger {
         if lines.iter().any(|(_, it)| matches!(it, Entry::Membership(..) | Entry::Outside(..))) {
             self.may_be_untidy.store(true, Ordering::Relaxed);
         }
-        let file = file::append(&self.file, lines)?;
+        let file = file::append_entries(&self.file, lines)?;
         if syncs {
             // A message that comes twice is not worth a wait for the disk.
             if !lines.iter().all(|(_, it)| matches!(it, Entry::Received(..))) {

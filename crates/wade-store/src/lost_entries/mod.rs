@@ -2,6 +2,7 @@
 
 mod acknowledgements;
 mod bridged;
+mod completeness;
 mod names_and_rooms;
 mod owed_redactions;
 mod redo;
@@ -18,14 +19,15 @@ use std::{
 
 pub use self::{
     bridged::BridgedEvent,
-    names_and_rooms::LostJoin,
+    completeness::LostPrecautions,
+    names_and_rooms::{LostJoin, LostName},
     owed_redactions::LostRedaction,
     removals::{LostExit, LostRemovals},
 };
 use crate::{
-    Moment, Result, Store, StreamPosition,
-    ledger::{Ledger, Line, file},
-    ledger_entry::Entry,
+    Batch, Moment, Result, Store, StreamPosition,
+    ledger::{Ledger, Line, file, next_number},
+    ledger_entry::{Digest, Entry},
     value::{Key, params},
 };
 
@@ -53,20 +55,41 @@ impl Store {
         if size == 0 {
             let users = self.values("SELECT user_id FROM accounts", params![])?;
             missed.extend(users.into_iter().map(|user| (0, Entry::Created(user))));
+            let sql = "SELECT user_id, provider, subject FROM external_ids";
+            missed.extend(self.rows(sql, params![])?.into_iter().map(
+                |(user, provider, subject): (_, String, String)| {
+                    (0, Entry::Linked(user, Digest::of_person(&provider, &subject)))
+                },
+            ));
         }
-        let stored: Option<Option<u64>> =
-            self.value("SELECT MAX(number) FROM ledger_entries", params![])?;
-        let last_number = stored.flatten().max(known.last().map(|it| it.0)).unwrap_or(0);
+        let last_number = self.last_number_with(&known)?;
         if let Err(error) = self.note_runs_in(&folder) {
             tracing::warn!("a restore could repeat to-device messages: {error}");
         }
         let ledger = Ledger::new(folder, file, size, last_number);
-        // A takeover must not wait for the disk.
-        if let Err(error) = ledger.write(&missed, false) {
+        // A takeover must not wait for the disk, but a restore may.
+        let syncs = missed.iter().any(|(_, it)| matches!(it, Entry::AllSessionsEnded));
+        if let Err(error) = ledger.write(&missed, syncs) {
             ledger.fall_behind(StreamPosition(since), &error);
         }
         self.committer.ledger.get_or_init(|| ledger);
         Ok(())
+    }
+
+    /// For a `batch` that is committed before [the ledger is kept](Self::keep_ledger_in), which then copies
+    /// its entries from the database. They come after all that the ledgers in `folders` have.
+    pub fn hold_entries_for_ledger(&self, folders: &[PathBuf], batch: &mut Batch) -> Result<()> {
+        let mut last = self.last_number_with(&self.lines_in(folders)?)?;
+        for entry in std::mem::take(&mut batch.entries) {
+            batch.keep_copy_of(&(next_number(&mut last), entry));
+        }
+        Ok(())
+    }
+
+    fn last_number_with(&self, lines: &[Line]) -> Result<u64> {
+        let stored: Option<Option<u64>> =
+            self.value("SELECT MAX(number) FROM ledger_entries", params![])?;
+        Ok(stored.flatten().max(lines.last().map(|it| it.0)).unwrap_or(0))
     }
 
     /// Writes the entries for which the disk had no room. Says whether the ledger has all of them now.

@@ -8,12 +8,12 @@ use ruma::{
 use wade_graph::Membership;
 
 use crate::{
-    Batch, Result, Store,
+    Batch, Result, Store, StreamPosition,
     change_index::Kind,
-    ledger::{Ledger, Line, file},
-    ledger_entry::Entry,
+    ledger::{Ledger, Line, Names, file},
+    ledger_entry::{Digest, Entry},
     rooms::Outside,
-    value::{Packed, params},
+    value::{Key, Packed, params},
 };
 
 /// Of the peers that have been noted for a room, the latest are asked.
@@ -26,6 +26,12 @@ pub struct LostJoin {
     pub id: OwnedEventId,
     /// Empty if no other server is known to have been in the room.
     pub peers: Vec<OwnedServerName>,
+}
+
+pub enum LostName {
+    /// It [goes back](Store::lost_link) to its owner by single sign-on.
+    Linked,
+    OwnerUnknown,
 }
 
 impl Ledger {
@@ -41,17 +47,34 @@ impl Ledger {
 }
 
 impl Store {
-    /// For a user who has no account: whether the ledger knows of one that was lost.
-    pub fn has_lost_account(&self, user: &UserId) -> Result<bool> {
-        let Some(ledger) = self.committer.ledger.get() else { return Ok(false) };
-        if let Some(names) = ledger.names.get() {
-            return Ok(names.contains(user));
+    /// `None` unless the database has been restored, and a ledger is kept.
+    fn names_in_ledger(&self) -> Result<Option<&Names>> {
+        let Some(ledger) = self.committer.ledger.get() else { return Ok(None) };
+        if ledger.names.get().is_none() && self.time_since_restore()?.is_some() {
+            let mut names = Names::new();
+            for entry in ledger.entries(self.began_as_a_restore()?)? {
+                match entry {
+                    Entry::Created(user) => _ = names.entry(user).or_default(),
+                    Entry::Linked(user, person) => names.entry(user).or_default().push(person),
+                    _ => {}
+                }
+            }
+            ledger.names.get_or_init(|| names);
         }
-        let names = ledger.entries(self.began_as_a_restore()?)?.filter_map(|entry| match entry {
-            Entry::Created(user) => Some(user),
-            _ => None,
-        });
-        Ok(ledger.names.get_or_init(|| names.collect()).contains(user))
+        Ok(ledger.names.get())
+    }
+
+    /// For a user who has no account: whether the ledger knows of one that was lost.
+    pub fn lost_name(&self, user: &UserId) -> Result<Option<LostName>> {
+        let people = self.names_in_ledger()?.and_then(|names| names.get(user));
+        Ok(people.map(|it| if it.is_empty() { LostName::OwnerUnknown } else { LostName::Linked }))
+    }
+
+    /// For a person who has no account by single sign-on: the one that they had in the lost time.
+    pub fn lost_link(&self, provider: &str, subject: &str) -> Result<Option<OwnedUserId>> {
+        let person = Digest::of_person(provider, subject);
+        let mut names = self.names_in_ledger()?.into_iter().flatten();
+        Ok(names.find(|(_, people)| people.contains(&person)).map(|(user, _)| user.clone()))
     }
 
     /// For a `batch` that adds an account: locks or suspends it, if one of that name was so when it was lost.
@@ -88,12 +111,28 @@ impl Store {
         for ((user, room), join) in joins {
             if let Some(id) = join
                 && self.membership(&user, &room)?.is_none_or(|it| it.membership != Membership::Join)
+                && !self.has_seen_end_of(&user, &room, &id)?
             {
                 let peers = peers.get(&room).cloned().unwrap_or_default();
                 lost.push(LostJoin { user, room, id, peers });
             }
         }
         Ok(lost)
+    }
+
+    /// Whether the restored copy had both that join and its end. A ledger that was filled from a database
+    /// has only the former.
+    fn has_seen_end_of(&self, user: &UserId, room: &RoomId, join: &EventId) -> Result<bool> {
+        let entry = Entry::Membership(user.into(), room.into(), Some(join.into()));
+        if !matches!(self.copy_of(&entry)?, Some((_, Entry::Membership(.., Some(id)))) if id == join)
+        {
+            return Ok(false);
+        }
+        let sql = "SELECT position FROM ledger_entries WHERE subject = ?1";
+        let joined: Option<StreamPosition> =
+            self.value(sql, params![Key(&entry.subject().unwrap_or_default())])?;
+        let ended = self.membership(user, room)?.map(|it| it.position);
+        Ok(joined < self.position_of_last_restore()? && joined <= ended)
     }
 
     /// Has the clients of `user` hear that their lost join does not count. They get the membership of the

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use ruma::{EventId, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId};
+use wade_graph::EventHash;
 
 use crate::{Batch, Result, Store, value::params};
 
@@ -21,10 +22,16 @@ impl Store {
         }
         Ok(owed)
     }
+
+    /// Whether the event must be hidden, though no redaction of it may be here. It does not block.
+    pub fn is_redaction_owed(&self, event: EventHash) -> bool {
+        self.committer.targets.is_owed(event)
+    }
 }
 
 impl Batch {
     pub fn add_owed_redaction(&mut self, room: &RoomId, lost: &LostRedaction) {
+        self.owed_targets.extend(EventHash::of(&lost.target));
         let sql = "INSERT INTO owed_redactions VALUES (?1, ?2, ?3) ON CONFLICT DO NOTHING";
         self.push(sql, params![room, &*lost.target, lost.sender.as_deref()]);
     }

@@ -5,11 +5,13 @@ use std::{
     path::PathBuf,
 };
 
-use ruma::{DeviceId, MilliSecondsSinceUnixEpoch, UserId};
+use ruma::{DeviceId, MilliSecondsSinceUnixEpoch, OwnedUserId, UserId};
+use serde_json::json;
+use wade_graph::EventHash;
 
 use super::acknowledgements::Predecessors;
 use crate::{
-    Batch, Precaution, Result, Store, Value,
+    Batch, Result, Store, Value,
     devices::TokenHash,
     emails::folded,
     encryption::Received,
@@ -21,17 +23,26 @@ use crate::{
 };
 
 /// The number of the latest entry on each subject.
-struct Latest(HashMap<String, u64>);
+pub(super) struct Latest(pub(super) HashMap<String, u64>);
 
 impl Latest {
-    fn of(&self, subject: &str) -> u64 {
-        let Value::Text(key) = Key(subject).into() else { unreachable!("a key is text") };
-        self.0.get(&key).copied().unwrap_or(0)
+    /// `lines` are oldest first.
+    pub(super) fn among(lines: &[Line]) -> Self {
+        Self(lines.iter().filter_map(|(n, it)| Some((key_of(&it.subject()?), *n))).collect())
     }
 
-    fn outdates(&self, number: u64, entry: &Entry) -> bool {
+    fn of(&self, subject: &str) -> u64 {
+        self.0.get(&key_of(subject)).copied().unwrap_or(0)
+    }
+
+    pub(super) fn outdates(&self, number: u64, entry: &Entry) -> bool {
         entry.outdated_by().any(|it| self.of(&it) >= number)
     }
+}
+
+fn key_of(subject: &str) -> String {
+    let Value::Text(key) = Key(subject).into() else { unreachable!("a key is text") };
+    key
 }
 
 struct Redo<'a> {
@@ -43,25 +54,31 @@ struct Redo<'a> {
 }
 
 impl Store {
+    /// With those that a command has recorded. The oldest is first.
     pub(super) fn lines_in(&self, folders: &[PathBuf]) -> Result<Vec<Line>> {
+        let mut lines = self.lines_of_files_in(folders)?;
+        lines.extend(self.recorded_lines()?);
+        Ok(file::in_order(lines))
+    }
+
+    pub(super) fn lines_of_files_in(&self, folders: &[PathBuf]) -> Result<Vec<Line>> {
         file::read_all(folders.iter().filter(|it| it.is_dir()).map(|it| self.ledger_file(it)))
     }
 
-    fn latest_stored(&self) -> Result<Latest> {
+    pub(super) fn latest_stored(&self) -> Result<Latest> {
         let sql = "SELECT subject, MAX(number) FROM ledger_entries GROUP BY subject";
         Ok(Latest(self.rows(sql, params![])?.into_iter().collect()))
     }
 
     /// What the ledgers in `folders` have and the database lacks, oldest first.
-    pub(super) fn lost_lines(&self, folders: &[PathBuf]) -> Result<Vec<Line>> {
+    pub(crate) fn lost_lines(&self, folders: &[PathBuf]) -> Result<Vec<Line>> {
         let (stored, mut lines) = (self.latest_stored()?, self.lines_in(folders)?);
-        lines.dedup_by_key(|(number, _)| *number);
         lines.retain(|(number, entry)| !stored.outdates(*number, entry));
         Ok(lines)
     }
 
     /// Adds to `batch` what the ledgers in `folders` have and the database lacks, except the
-    /// [removals](Self::lost_removals). Nothing is done twice.
+    /// [removals](Self::lost_removals), which come first. Nothing is done twice.
     /// Gives the files to remove from the media folder once that is committed.
     pub fn redo_lost_entries(&self, folders: &[PathBuf], batch: &mut Batch) -> Result<Vec<String>> {
         let (stored, mut lines) = (self.latest_stored()?, self.lost_lines(folders)?);
@@ -90,7 +107,7 @@ impl Store {
                 match entry {
                     Entry::Deactivated(user)
                         if last[&entry.subject()] != *number
-                            && redo.has_gone_on_without(*number) =>
+                            && redo.has_gone_on_without(*number)? =>
                     {
                         redo.end_rights_from_before(*number, user)?;
                     }
@@ -114,7 +131,12 @@ impl Store {
         let now = u64::from(MilliSecondsSinceUnixEpoch::now().get());
         let sql = "SELECT delay_id, delay FROM delayed_events WHERE outcome IS NULL";
         let scheduled: Vec<(String, u64)> = self.rows(sql, params![])?;
-        for (id, delay) in scheduled.into_iter().filter(|(id, _)| restarted.contains(id)) {
+        for (id, delay) in scheduled {
+            if !restarted.contains(&id)
+                && self.copy_of(&Entry::DelayedEventRestarted(id.clone()))?.is_none()
+            {
+                continue;
+            }
             // `since` stays: the event may have been sent at any time after it.
             let sql = "UPDATE delayed_events SET due = ?2 WHERE delay_id = ?1 AND outcome IS NULL";
             batch.push(sql, params![id, now + delay]);
@@ -129,16 +151,16 @@ impl Store {
 
 impl Redo<'_> {
     /// Whether a server has run on this database without the entry. Its clock may have been behind.
-    fn has_gone_on_without(&self, number: u64) -> bool {
-        self.store.has_run_since(number / 1000) || self.stored.0.values().any(|&it| it > number)
+    fn has_gone_on_without(&self, number: u64) -> Result<bool> {
+        Ok(self.store.has_served_since(number / 1000)?
+            || self.stored.0.values().any(|&it| it > number))
     }
 
     /// For a deactivation that was undone. The user's data stays, since some of it may be newer.
     fn end_rights_from_before(&mut self, number: u64, user: &UserId) -> Result<()> {
         let is_due = |entry| !self.stored.outdates(number, &entry);
         if is_due(Entry::PasswordHash(user.into(), None)) {
-            let sql = "UPDATE accounts SET password_hash = NULL WHERE user_id = ?1";
-            self.batch.push(sql, params![user]);
+            remove_password(self.batch, user);
         }
         if is_due(Entry::Admin(user.into(), false)) {
             self.batch.set_admin(user, false);
@@ -155,13 +177,33 @@ impl Redo<'_> {
         let Self { store, batch, stored, runs, deleted_files } = self;
         match entry {
             Entry::Created(_)
+            | Entry::Linked(..)
             | Entry::PasswordHash(_, None)
             | Entry::EmailAdded(..)
             | Entry::DelayedEventRestarted(_)
             | Entry::Membership(..)
             | Entry::Peer(..)
             | Entry::RoomPurged(_)
-            | Entry::Redacted(..) => {}
+            | Entry::PurgeUndone(_)
+            | Entry::Redacted(..)
+            | Entry::RedactionUndone(_) => {}
+            Entry::AllSessionsEnded => {
+                for (user, device) in store.all_devices()? {
+                    if stored.of(&session_of(&user, &device)) < *number {
+                        batch.revoke_session(&user, &device);
+                    }
+                }
+                batch.remove_all_email_links();
+            }
+            Entry::AllPasswordsRemoved => {
+                for user in
+                    store.values::<OwnedUserId>("SELECT user_id FROM accounts", params![])?
+                {
+                    if !stored.outdates(*number, &Entry::PasswordHash(user.clone(), None)) {
+                        remove_password(batch, &user);
+                    }
+                }
+            }
             Entry::NewSlot(room, kind, key) => batch.add_lost_slot(room, kind, key),
             Entry::Outside(user, room, membership, event, json) => {
                 if let Ok(outside) = serde_json::from_str(json) {
@@ -225,9 +267,7 @@ impl Redo<'_> {
                     batch.spend_admin_token(TokenHash(*hash));
                 }
             }
-            Entry::RegistrationClosed(is_so) => {
-                batch.set_precaution(Precaution::RegistrationIsClosed, *is_so);
-            }
+            Entry::RegistrationClosed(is_so) => batch.set_registration_closed(*is_so),
             Entry::RoomBlocked(room, Some(admin)) => batch.block_room(room, admin),
             Entry::RoomBlocked(room, None) => batch.unblock_room(room),
             Entry::Quarantined(server, id, is_so) => {
@@ -244,12 +284,30 @@ impl Redo<'_> {
                 batch.push(sql, params![&**user, number / 1000]);
             }
             Entry::DelayedEventNotSent(id, outcome, time) => {
-                let sql = "UPDATE delayed_events SET outcome = ?2, due = ?3 WHERE delay_id = ?1 AND outcome IS NULL";
-                batch.push(sql, params![&**id, &**outcome, *time]);
+                finalise(batch, id, outcome, *time);
+            }
+            // Any other is found in its room, or else was lost and is needed again.
+            Entry::DelayedEventSent(id, event, time) => {
+                if EventHash::of(event).is_some_and(|it| store.is_redaction_owed(it)) {
+                    let why = "The server was restored from a backup. This was sent and redacted";
+                    let outcome = json!({ "error": { "errcode": "M_UNKNOWN", "error": why } });
+                    finalise(batch, id, &outcome.to_string(), *time);
+                    batch.empty_delayed_event(id);
+                }
             }
         }
         Ok(())
     }
+}
+
+fn finalise(batch: &mut Batch, delay_id: &str, outcome: &str, time: u64) {
+    let sql =
+        "UPDATE delayed_events SET outcome = ?2, due = ?3 WHERE delay_id = ?1 AND outcome IS NULL";
+    batch.push(sql, params![delay_id, outcome, time]);
+}
+
+fn remove_password(batch: &mut Batch, user: &UserId) {
+    batch.push("UPDATE accounts SET password_hash = NULL WHERE user_id = ?1", params![user]);
 }
 
 fn removal_of(user: &UserId, address: &str) -> Entry {

@@ -7,7 +7,7 @@ use ruma::{
 };
 use wade_graph::Membership;
 
-use super::LostRedaction;
+use super::{LostRedaction, redo::Latest};
 use crate::{
     Batch, Result, Store, ledger_entry::Entry, media::MediaKey, rooms::RoomNumber, value::params,
 };
@@ -23,20 +23,20 @@ pub struct LostRemovals {
 pub type LostExit = (OwnedUserId, MilliSecondsSinceUnixEpoch);
 
 impl Store {
+    /// Leaves out those that an earlier restore was meant to undo.
     pub fn lost_removals(&self, folders: &[PathBuf]) -> Result<LostRemovals> {
-        let mut lost = LostRemovals::default();
-        for line @ (number, entry) in &self.lost_lines(folders)? {
-            match entry {
-                Entry::RoomPurged(id) => {
-                    let rooms = self.rooms_unchanged_without(*number, id)?;
-                    lost.purged.extend(rooms.into_iter().map(|room| (room, id.clone())));
-                }
-                Entry::Redacted(room, target, sender) => {
-                    let redaction =
-                        LostRedaction { target: target.clone(), sender: sender.clone() };
-                    lost.redacted.entry(room.clone()).or_default().push(redaction);
-                }
-                _ => continue,
+        let (mut lost, lines) = (LostRemovals::default(), self.lost_lines(folders)?);
+        let latest = Latest::among(&lines);
+        for line @ (number, entry) in &lines {
+            if !entry.is_removal() || latest.outdates(number + 1, entry) {
+                continue;
+            }
+            if let Entry::RoomPurged(id) = entry {
+                let rooms = self.rooms_unchanged_without(*number, id)?;
+                lost.purged.extend(rooms.into_iter().map(|room| (room, id.clone())));
+            } else if let Entry::Redacted(room, target, sender) = entry {
+                let redaction = LostRedaction { target: target.clone(), sender: sender.clone() };
+                lost.redacted.entry(room.clone()).or_default().push(redaction);
             }
             lost.done.keep_copy_of(line);
         }
@@ -79,10 +79,11 @@ impl Store {
 
     /// The rooms with that ID that have had no event since a server first ran without the entry.
     fn rooms_unchanged_without(&self, number: u64, id: &RoomId) -> Result<Vec<RoomNumber>> {
-        let (parted, mut unchanged) = (self.end_of_runs_before(number / 1000), Vec::new());
+        let (served, mut unchanged) = (self.last_served_position()?, Vec::new());
+        let parted = self.end_of_runs_before(number / 1000).min(served);
         for room in self.values("SELECT room FROM rooms WHERE room_id = ?1", params![id])? {
             let log_end = |at| Result::Ok(self.mark(room, at)?.map(|(_, mark)| mark.log_end));
-            let [then, now]: [Result<_>; 2] = [parted, self.position()].map(log_end);
+            let [then, now]: [Result<_>; 2] = [parted, served].map(log_end);
             unchanged.extend((then? == now?).then_some(room));
         }
         Ok(unchanged)
@@ -95,6 +96,16 @@ impl Batch {
         self.purge_room(number, id);
         self.entries.pop();
         self.remove_memberships_from_graph(id);
+    }
+
+    /// Keeps a later restore from purging the room again.
+    pub fn note_purge_as_undone(&mut self, room: &RoomId) {
+        self.entries.push(Entry::PurgeUndone(room.to_owned()));
+    }
+
+    /// Keeps a later restore from redacting the event again.
+    pub fn note_redaction_as_undone(&mut self, target: OwnedEventId) {
+        self.entries.push(Entry::RedactionUndone(target));
     }
 
     /// Keeps a restore from showing the event again.

@@ -108,8 +108,8 @@ impl Store {
             .query_each("SELECT target FROM redactions WHERE target = ?1 LIMIT 1", &each)?;
         let targets =
             rows.into_iter().map(Row::read).collect::<Result<BTreeSet<(EventHash,)>>>()?;
-        let record =
-            |event: Event| EventRecord { is_targeted: targets.contains(&(event.hash(),)), event };
+        let is_targeted = |hash| targets.contains(&(hash,)) || self.is_redaction_owed(hash);
+        let record = |event: Event| EventRecord { is_targeted: is_targeted(event.hash()), event };
         Ok(events.into_iter().map(record).collect())
     }
 

@@ -105,6 +105,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("uncovered_invites.sql"),
     include_str!("block_kinds.sql"),
     include_str!("moves_by_position.sql"),
+    include_str!("pending_restore.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

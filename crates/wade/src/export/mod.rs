@@ -14,7 +14,11 @@ use ruma::{OwnedRoomId, UserId};
 use tokio::task::block_in_place;
 
 pub(crate) use self::server::import as import_server;
-use crate::{catching_up::existing_storage, home::Home, removals::Removals, settings::Settings};
+use crate::{
+    home::Home,
+    restoring::{Redone, existing_storage},
+    settings::Settings,
+};
 
 #[derive(Subcommand)]
 pub(crate) enum Export {
@@ -40,7 +44,7 @@ impl Export {
         let storage =
             existing_storage(settings).context("cannot export; is the server stopped?")?;
         let home = Home::open_stopped(storage, &settings.server_name).await?;
-        let rooms = home.open_rooms(&settings.media, Removals::default()).await?;
+        let rooms = Redone::on(&home, &settings.media).await?.open_rooms(&home).await?;
         block_in_place(|| match &self {
             Self::Room { room, file } => {
                 let found = rooms.get(room).with_context(|| format!("there is no room {room}"))?;

@@ -234,7 +234,14 @@ impl WriteBuffer {
         });
         let parents = parents.collect::<Result<Vec<_>>>()?;
         let (room, index) = (self.cache.number, EventIndex(self.counters.events));
-        let event = Arc::new(Event::new(index, pdu, auth));
+        let (mut event, mut body) = (Arc::new(Event::new(index, pdu, auth)), body);
+        // It is stored as erased. Other kinds are needed whole, and are hidden when they are read.
+        if self.cache.store.is_redaction_owed(event.hash())
+            && event.state_key().is_none()
+            && !event.is_redaction()
+        {
+            (event, body) = (self.cache.redacted_copy(&event), Body::Intact);
+        }
         let numbers = self.auth_numbers(&event)?;
         self.counters.events += 1;
         self.batch.add_event(room, &event, body, numbers, &parents);

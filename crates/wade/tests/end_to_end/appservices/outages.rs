@@ -1,12 +1,12 @@
 //! What an application service gets once it is back.
 
-use std::time::Duration;
+use std::{fs, time::Duration};
 
 use serde_json::{Value, json};
 
 use super::{Scene, acting_as};
 use crate::{
-    disks::{copy_disk, put_data_back},
+    disks::{copy_disk, keep_only_the_key, put_data_back},
     harness::{Puppet, escape, eventually},
     joining::{Pen, pdu, push},
 };
@@ -256,4 +256,60 @@ async fn after_a_restore_it_gets_only_the_events_that_it_has_not_had() {
 
     scene.bridge.receives_event(&missed).await;
     assert_eq!(scene.bridge.messages(), ["Before", "Had", "Missed"]);
+}
+
+#[tokio::test]
+async fn after_a_restore_it_gets_no_invite_and_no_empty_event_again() {
+    let mut scene = Scene::new("").await;
+    let ((room, ghost), peer) = (scene.bridged_room().await, scene.world.wade().await);
+    let bob = peer.user("bob").await;
+    bob.join(&room, scene.server.name()).await;
+    scene.bridge.receives_event(&bob.say(&room, "Before").await).await;
+    let copy = copy_disk(&scene.world, &mut scene.server).await;
+    let other = bob.create_room(json!({ "invite": [ghost] })).await;
+    scene.bridge.receives("events", |it| it["room_id"] == *other).await;
+    let empty = bob.send(&room, "org.example.blank", json!({})).await;
+    scene.bridge.receives_event(&empty).await;
+    // It is sent only once the last transaction has been acknowledged.
+    scene.bridge.receives_event(&bob.say(&room, "Next").await).await;
+
+    put_data_back(&copy, &mut scene.server).await;
+
+    for text in ["After", "In a later round"] {
+        scene.bridge.receives_event(&bob.say(&room, text).await).await;
+    }
+    let events = scene.bridge.all("events");
+    assert_eq!(events.iter().filter(|it| it["room_id"] == *other).count(), 1);
+    assert_eq!(events.iter().filter(|it| it["event_id"] == *empty).count(), 1);
+}
+
+#[tokio::test]
+async fn the_backlog_of_one_that_was_removed_keeps_no_redacted_text() {
+    let mut scene = Scene::new("").await;
+    let (room, _) = scene.bridged_room().await;
+    scene.bridge.set_unparsable(Some("zq-secret"));
+    let secret = scene.ada.say(&room, "zq-secret").await;
+    scene.bridge.receives_event(&scene.ada.say(&room, "Next").await).await;
+    scene.server.unset("appservices.registrations").set("retention.redacted_for", "1s");
+    scene.server.crash_and_restart().await;
+    assert!(scene.server.stored_text().contains("zq-secret"));
+
+    scene.ada.put(&format!("/rooms/{room}/redact/{}/1", escape(&secret)), json!({})).await.ok();
+
+    let is_gone = async || (!scene.server.stored_text().contains("zq-secret")).then_some(());
+    eventually("the text has left the disk", is_gone).await;
+}
+
+#[tokio::test]
+async fn after_an_empty_disk_it_registers_only_the_names_that_are_reserved_for_it() {
+    let mut scene = Scene::new("").await;
+    let file = scene.bridge.register(&scene.world, "");
+    let shared = "users: [{ regex: '@ada:.*', exclusive: false }, ";
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("users: [", shared)).unwrap();
+
+    keep_only_the_key(scene.server.set("appservices.registrations", [file])).await;
+
+    scene.ghost("irc_gus").await;
+    let wish = json!({ "type": super::bridge::LOGIN_TYPE, "username": "ada" });
+    scene.bot.post("/register", wish).await.refused(403, "M_FORBIDDEN");
 }

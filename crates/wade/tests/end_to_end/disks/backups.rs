@@ -62,13 +62,13 @@ async fn a_backup_taken_while_users_speak_is_the_server_at_one_moment() {
     ada.sync(Some(&token)).await;
 }
 
-pub(super) fn back_up(world: &World, server: &Server) -> PathBuf {
+pub(crate) fn back_up(world: &World, server: &Server) -> PathBuf {
     let folder = world.folder(&format!("backup-{}", ruma::TransactionId::new()));
     assert!(server.command("backup").arg(&folder).output().unwrap().status.success());
     folder
 }
 
-pub(super) fn restore(server: &mut Server, backup: &Path) {
+pub(crate) fn restore(server: &mut Server, backup: &Path) {
     server.kill();
     fs::remove_dir_all(server.data_dir()).unwrap();
     assert!(server.command("restore").arg(backup).output().unwrap().status.success());

@@ -142,6 +142,28 @@ async fn a_restored_room_whose_only_peer_has_lost_it_waits_like_one_without_othe
 }
 
 #[tokio::test]
+async fn a_restored_room_does_not_take_a_synapse_with_partial_state_for_gone() {
+    const REFUSAL: &str = r#"{"errcode":"M_NOT_FOUND","error":"Unable to handle /make_join right now; this server is not fully joined."}"#;
+    let mut scene = Scene::new(Speaks::PlainMatrix).await;
+    scene.home.set("federation.restored_wait_s", 0);
+    scene.restore().await;
+    scene.home.kill();
+    scene.gate.release();
+    scene.gate.answer_in_its_place(404, REFUSAL);
+    let before = scene.gate.requests().iter().filter(|it| it.contains("/make_join/")).count();
+    scene.home.start().await;
+
+    let is_asked_again = async || {
+        scene.is_refused().await;
+        (scene.gate.requests().iter().filter(|it| it.contains("/make_join/")).count() > before + 1)
+            .then_some(())
+    };
+    eventually("it is asked again", is_asked_again).await;
+
+    scene.goes_on_in_order().await;
+}
+
+#[tokio::test]
 async fn a_restored_room_that_looks_local_waits_for_a_server_that_joined_after_the_backup() {
     let mut scene = Scene::new(Speaks::Wade).await;
     scene.room = scene.bob.create_public_room().await;

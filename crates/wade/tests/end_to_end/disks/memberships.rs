@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use serde_json::json;
 
 use super::{copy_disk, ledger::empty_the_data_folder, put_data_back};
+use crate::harness::{Port, metric};
 use crate::{
     harness::{Gate, Server, Speaks, User, World, escape, eventually},
     joining::has_membership,
@@ -220,7 +221,10 @@ async fn a_lost_join_is_answered_with_503_until_a_peer_has_said_whether_it_count
     ada.act(closed, "ban", bob).await.ok();
 
     gate.hold("/make_join/");
-    put_data_back(&copy, home).await;
+    let port = Port::reserve();
+    put_data_back(&copy, home.set("metrics.listen", port.address())).await;
+    assert!(metric(&port, "wade_rooms_catching_up").await >= 1.0);
+    assert!(home.log().lines().any(|it| it.contains("lost with the disk") && it.contains(kept)));
     let leave = bob.post(&format!("/rooms/{kept}/leave"), json!({})).await;
     let state = bob.get(&format!("/rooms/{kept}/state")).await;
     let (typing, event) = (bob.types(kept, 1000).await, bob.event(kept, "$any").await);

@@ -1,10 +1,11 @@
 //! Servers whose disks are old, empty, full or damaged.
 
-mod backups;
+pub(crate) mod backups;
 mod behind;
 mod damaged;
 mod delayed;
 mod empty;
+mod first_start;
 mod full;
 mod keys;
 mod ledger;
@@ -12,7 +13,9 @@ mod memberships;
 mod missing_ledger;
 mod old;
 mod order;
+mod owed_redactions;
 mod power;
+mod random_restores;
 mod removals;
 mod shares;
 mod tokens;
@@ -59,6 +62,20 @@ pub(crate) async fn put_data_back(copy: &Path, server: &mut Server) {
 pub(crate) async fn keep_only_the_key(server: &mut Server) {
     server.kill();
     start_with_only_the_key(server).await;
+}
+
+/// The ledger stays.
+pub(crate) async fn lose_all_but_the_key_and_the_ledger(server: &mut Server) {
+    server.kill();
+    let ledger = server.data_dir().with_extension("ledger");
+    let (away, key) = (ledger.with_extension("away"), server.data_dir().join("signing.key"));
+    let contents = fs::read(&key).unwrap();
+    fs::rename(&ledger, &away).unwrap();
+    server.lose_everything();
+    fs::rename(away, ledger).unwrap();
+    fs::create_dir(server.data_dir()).unwrap();
+    fs::write(key, contents).unwrap();
+    server.start().await;
 }
 
 pub(crate) async fn start_with_only_the_key(server: &mut Server) {

@@ -159,6 +159,8 @@ async fn a_restored_backup_gives_no_key_again_and_has_peers_fetch_the_devices_an
     home.start().await;
 
     assert_eq!(claim(&bob, &ada).await, None);
+    ada.post("/keys/upload", json!({ "one_time_keys": keys_named(["a"]) })).await.ok();
+    assert_eq!(claim(&bob, &ada).await, None, "the upload was a repeat");
     while key_of(&bob, &lost).await.is_some() {
         syncs.until_listed("changed", &ada.id).await;
     }

@@ -3,7 +3,10 @@
 use serde_json::json;
 
 use super::{Browser, CLIENT, Setup};
-use crate::harness::{PASSWORD, User, escape, texts};
+use crate::{
+    disks::{keep_only_the_key, lose_all_but_the_key_and_the_ledger},
+    harness::{PASSWORD, User, escape, texts},
+};
 
 fn localpart(user: &User) -> &str {
     user.id[1..].split(':').next().unwrap()
@@ -130,4 +133,31 @@ async fn a_claim_of_an_odd_type_in_the_id_token_keeps_nobody_out() {
     let setup = Setup::start(json!({})).await;
     let page = setup.sign_on(CLIENT, json!({ "locale": { "language": "en" } })).await;
     setup.redeem(&page.location()).await.ok();
+}
+
+#[tokio::test]
+async fn after_an_empty_disk_it_gives_out_no_name_until_registration_is_opened() {
+    let mut setup = Setup::start(json!({})).await;
+    setup.log_in("1", "ada").await;
+
+    keep_only_the_key(&mut setup.server).await;
+
+    let page = setup.sign_on(CLIENT, json!({ "sub": "2", "preferred_username": "ada" })).await;
+    page.refused(403, "Registration is closed");
+    assert!(setup.server.command("users").arg("open-registration").status().unwrap().success());
+    assert_eq!(localpart(&setup.log_in("1", "ada").await), "ada");
+}
+
+#[tokio::test]
+async fn a_lost_name_that_the_ledger_knows_goes_only_to_its_owner() {
+    let mut setup = Setup::start(json!({})).await;
+    setup.log_in("1", "ada").await;
+    setup.server.user("bob").await;
+
+    lose_all_but_the_key_and_the_ledger(&mut setup.server).await;
+
+    assert_eq!(localpart(&setup.log_in("2", "ada").await), "ada2");
+    assert_eq!(localpart(&setup.log_in("1", "countess").await), "ada");
+    let page = setup.sign_on(CLIENT, json!({ "sub": "3", "preferred_username": "bob" })).await;
+    page.refused(403, "an account that was lost");
 }

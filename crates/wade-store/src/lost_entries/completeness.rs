@@ -1,0 +1,42 @@
+//! Whether a ledger can answer for all that has happened since a copy of the database was made.
+
+use std::{collections::HashSet, path::PathBuf};
+
+use super::redo::Latest;
+use crate::{Result, Store, ledger_entry::Entry};
+
+/// What an earlier restore has done after this copy was made, and the ledger has noted.
+#[derive(Default)]
+pub struct LostPrecautions {
+    pub ends_sessions: bool,
+    pub removes_passwords: bool,
+    pub closes_registration: bool,
+}
+
+impl Store {
+    /// Whether the ledgers in `folders` have each of the database's entries, or a later one on its subject.
+    /// Otherwise they are older than this copy, or began on another, and have missed what followed it.
+    pub fn is_known_to_ledgers(&self, folders: &[PathBuf]) -> Result<bool> {
+        let lines = self.lines_of_files_in(folders)?;
+        let (noted, numbers) =
+            (Latest::among(&lines), HashSet::<_>::from_iter(lines.iter().map(|it| it.0)));
+        let is_noted = |(subject, number): (&String, &u64)| {
+            numbers.contains(number) || noted.0.get(subject).is_some_and(|it| it > number)
+        };
+        Ok(self.latest_stored()?.0.iter().all(is_noted))
+    }
+
+    pub fn lost_precautions(&self, folders: &[PathBuf]) -> Result<LostPrecautions> {
+        let closes_registration = self.is_registration_closed()?;
+        let mut lost = LostPrecautions { closes_registration, ..Default::default() };
+        for (_, entry) in self.lost_lines(folders)? {
+            match entry {
+                Entry::AllSessionsEnded => lost.ends_sessions = true,
+                Entry::AllPasswordsRemoved => lost.removes_passwords = true,
+                Entry::RegistrationClosed(is_so) => lost.closes_registration = is_so,
+                _ => {}
+            }
+        }
+        Ok(lost)
+    }
+}

@@ -1,0 +1,142 @@
+//! Redoing the ledger, and then the precautions. Each step does nothing a second time, and the restore
+//! is pending until the last, so a crash has the next start go on.
+
+use std::{collections::BTreeMap, fs, path::PathBuf};
+
+use anyhow::{Context, Result};
+use ruma::OwnedRoomId;
+use wade_rooms::Rooms;
+use wade_store::{Batch, LostExit, LostRemovals, PendingRestore, Store};
+
+use super::plan::Plan;
+use crate::{data_dir::RESTORED_FILE, home::Home, last_commit::LastCommit, ledger};
+
+/// The database has all that the ledger and the operator ask for, but for what takes the rooms.
+#[derive(Default)]
+pub(crate) struct Redone {
+    exits: BTreeMap<OwnedRoomId, Vec<LostExit>>,
+    has_lost_anything: bool,
+}
+
+impl Redone {
+    /// Call it at each start, before the ledger is kept, which would fill it from the database.
+    pub(crate) async fn on(home: &Home, media: &wade_media::Settings) -> Result<Self> {
+        let redone = Self::unless_current(home, media).await;
+        let redone = redone.with_context(|| home.storage.cannot_use())?;
+        warn_of_what_is_closed(&home.store)?;
+        Ok(redone)
+    }
+
+    async fn unless_current(home: &Home, media: &wade_media::Settings) -> Result<Self> {
+        let Home { store, storage, .. } = home;
+        let has_inherited = storage.folder.path().join(RESTORED_FILE).try_exists()?;
+        let asked = store.pending_restore()?.or(has_inherited.then(PendingRestore::default));
+        let ledgers = ledger::readable(&storage.folder);
+        // Another process may have dealt with the loss, without what only these ledgers have.
+        let mut notes = ledgers.iter().filter_map(|it| LastCommit::in_ledger(it, store).read());
+        if asked.is_none() && notes.all(|it| store.has_seen(it)) && !home.has_new_loss()? {
+            return Ok(Self::default());
+        }
+        let plan = asked.map(|asked| Plan::of(home, asked)).transpose()?;
+        let mut asked = asked.unwrap_or_default();
+        // On PostgreSQL the copy comes from a dump, or the loss from a failover that nobody chose.
+        asked.has_backup |= storage.lease().is_some();
+
+        store.commit(removals(store, &ledgers, asked)?).await?;
+
+        let mut batch = Batch::default();
+        let deleted = store.redo_lost_entries(&ledgers, &mut batch)?;
+        store.count_delays_afresh(&ledgers, &mut batch)?;
+        store.commit(batch).await?;
+        for file in deleted {
+            // Unless a backup has brought it back, it is gone already.
+            fs::remove_file(wade_media::path_of(&media.folder, &file)).ok();
+        }
+        let exits = store.lost_exits(&ledgers)?;
+
+        if let Some(plan) = plan {
+            store.commit(precautions(store, &plan)?).await?;
+        }
+        Ok(Self { exits, has_lost_anything: true })
+    }
+
+    /// Only now, since rooms remember who is erased.
+    pub(crate) async fn open_rooms(self, home: &Home) -> Result<Rooms> {
+        let rooms = home.open_rooms().await?;
+        if self.has_lost_anything {
+            for (id, owed) in home.store.owed_redactions()? {
+                if let Some(room) = rooms.get(&id) {
+                    room.erase_again(owed.into_iter().map(|it| it.target).collect()).await?;
+                }
+            }
+        }
+        for (id, exits) in self.exits {
+            if let Some(room) = rooms.get(&id) {
+                room.record_lost_exits(exits).await?;
+            }
+        }
+        Ok(rooms)
+    }
+}
+
+/// Without a backup this copy may be the only one, so its purged rooms are only closed.
+fn removals(store: &Store, ledgers: &[PathBuf], asked: PendingRestore) -> Result<Batch> {
+    let LostRemovals { purged, redacted, done: mut batch } = store.lost_removals(ledgers)?;
+    if asked.undoes_removals {
+        let closed = store.closed_rooms()?;
+        closed.iter().for_each(|(_, id)| batch.reopen_room(id));
+        closed.iter().chain(&purged).for_each(|(_, id)| batch.note_purge_as_undone(id));
+        redacted.into_values().flatten().for_each(|it| batch.note_redaction_as_undone(it.target));
+        store.hold_entries_for_ledger(ledgers, &mut batch)?;
+        return Ok(batch);
+    }
+    for (number, id) in &purged {
+        if asked.has_backup {
+            batch.purge_room_again(*number, id);
+            tracing::warn!(
+                "purged again: {id}; to undo that, restore once more with `--undo-removals`"
+            );
+        } else {
+            batch.close_room(*number, id);
+        }
+    }
+    for (room, redactions) in &redacted {
+        redactions.iter().for_each(|it| batch.add_owed_redaction(room, it));
+    }
+    Ok(batch)
+}
+
+/// The same commit ends the restore.
+fn precautions(store: &Store, plan: &Plan) -> Result<Batch> {
+    let mut batch = Batch::default();
+    if plan.ends_sessions() {
+        tracing::warn!("everybody must log in again after the restore");
+        store.end_all_sessions(&mut batch)?;
+    }
+    if plan.removes_passwords() {
+        batch.remove_all_passwords();
+    }
+    if plan.closes_registration() {
+        batch.set_registration_closed(true);
+    }
+    store.hold_entries_for_ledger(&plan.ledgers, &mut batch)?;
+    store.set_pending_restore(None, &mut batch);
+    Ok(batch)
+}
+
+fn warn_of_what_is_closed(store: &Store) -> Result<()> {
+    for (_, id) in store.closed_rooms()? {
+        tracing::warn!(
+            "{id} was purged after this copy was made, and is closed; erase it with `wade rooms purge`, \
+             or stop the server and bring it back with `wade restored --undo-removals`"
+        );
+    }
+    if store.is_registration_closed()? {
+        tracing::warn!(
+            "nobody can register, since accounts may have been lost and no ledger has their names; give \
+             those to their owners with `wade users create`, and then run `wade users open-registration`, \
+             which is all that a new server needs"
+        );
+    }
+    Ok(())
+}
