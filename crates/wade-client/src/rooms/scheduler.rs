@@ -149,12 +149,15 @@ impl Scheduler {
             return Err(suspension::refusal());
         }
         let event = self.get_own(user, id).await?;
-        let too_late = |why| Err(MatrixError::new(StatusCode::CONFLICT, ErrorCode::Unknown, why));
+        let too_late = |why: &str| {
+            Err(MatrixError::new(StatusCode::CONFLICT, ErrorCode::Unknown, why.to_owned()))
+        };
         let outcome: Option<Value> = event.outcome.as_ref().map(|it| json!(it));
         let is_sent = match &outcome {
             Some(outcome) => outcome["event_id"].is_string(),
             None => self.sent_as(&event).await?.is_some(),
         };
+        let why_not_sent = outcome.as_ref().and_then(|it| it["error"]["error"].as_str());
         match (action, outcome.is_some()) {
             (Action::Send, false) => {
                 self.finalise(&event, json!({ "event_id": self.send(&event).await? })).await
@@ -162,7 +165,7 @@ impl Scheduler {
             (Action::Send, true) if is_sent => Ok(()),
             _ if is_sent => too_late("The event has been sent"),
             (Action::Cancel, true) => Ok(()),
-            (_, true) => too_late("The event has been cancelled"),
+            (_, true) => too_late(why_not_sent.unwrap_or("The event has been cancelled")),
             (Action::Cancel, false) => self.finalise(&event, json!({})).await,
             (Action::Restart, false) => {
                 let mut batch = Batch::default();
