@@ -9,7 +9,6 @@
 //! aside: it stays saved, and is tried again rarely, while the rest go on. An item that causes an internal
 //! error is only suspected until the service has taken a later one, so an outage changes no order.
 
-mod absent;
 mod changes;
 mod encryption;
 mod ephemeral;
@@ -36,7 +35,7 @@ use wade_store::{
 };
 use wade_tasks::Backoff;
 
-pub(crate) use self::absent::revise_backlogs_of_the_absent;
+pub(crate) use self::revision::redact_backlogs;
 use self::{reader::Reader, transaction::Step};
 use crate::{
     Appservice,

@@ -9,6 +9,7 @@ use crate::{
     disks::{copy_disk, keep_only_the_key, put_data_back},
     harness::{Puppet, escape, eventually},
     joining::{Pen, pdu, push},
+    retention::forgets,
 };
 
 async fn ping(scene: &Scene) {
@@ -204,6 +205,21 @@ async fn a_start_without_its_file_costs_it_only_what_was_said_in_that_run() {
 }
 
 #[tokio::test]
+async fn redacted_text_leaves_the_backlog_of_a_bridge_that_has_been_removed() {
+    let mut scene = Scene::new("").await;
+    let (room, _) = scene.bridged_room().await;
+    scene.bridge.set_unparsable(Some("zq-secret"));
+    let secret = scene.ada.say(&room, "zq-secret").await;
+    has_refused(&scene, 1).await;
+    scene.server.unset("appservices.registrations").set("retention.redacted_for", "1s");
+    scene.server.crash_and_restart().await;
+
+    scene.ada.put(&format!("/rooms/{room}/redact/{}/1", escape(&secret)), json!({})).await.ok();
+
+    forgets(&scene.server, "zq-secret").await;
+}
+
+#[tokio::test]
 async fn a_new_event_does_not_overtake_an_outage_that_began_with_bad_events() {
     let scene = Scene::new("").await;
     let (room, _) = scene.bridged_room().await;
@@ -281,23 +297,6 @@ async fn after_a_restore_it_gets_no_invite_and_no_empty_event_again() {
     let events = scene.bridge.all("events");
     assert_eq!(events.iter().filter(|it| it["room_id"] == *other).count(), 1);
     assert_eq!(events.iter().filter(|it| it["event_id"] == *empty).count(), 1);
-}
-
-#[tokio::test]
-async fn the_backlog_of_one_that_was_removed_keeps_no_redacted_text() {
-    let mut scene = Scene::new("").await;
-    let (room, _) = scene.bridged_room().await;
-    scene.bridge.set_unparsable(Some("zq-secret"));
-    let secret = scene.ada.say(&room, "zq-secret").await;
-    scene.bridge.receives_event(&scene.ada.say(&room, "Next").await).await;
-    scene.server.unset("appservices.registrations").set("retention.redacted_for", "1s");
-    scene.server.crash_and_restart().await;
-    assert!(scene.server.stored_text().contains("zq-secret"));
-
-    scene.ada.put(&format!("/rooms/{room}/redact/{}/1", escape(&secret)), json!({})).await.ok();
-
-    let is_gone = async || (!scene.server.stored_text().contains("zq-secret")).then_some(());
-    eventually("the text has left the disk", is_gone).await;
 }
 
 #[tokio::test]

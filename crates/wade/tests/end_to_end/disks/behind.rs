@@ -2,6 +2,10 @@
 
 use std::{
     fs,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -142,24 +146,30 @@ async fn a_restored_room_whose_only_peer_has_lost_it_waits_like_one_without_othe
 }
 
 #[tokio::test]
-async fn a_restored_room_does_not_take_a_synapse_with_partial_state_for_gone() {
-    const REFUSAL: &str = r#"{"errcode":"M_NOT_FOUND","error":"Unable to handle /make_join right now; this server is not fully joined."}"#;
+async fn a_restored_room_waits_for_a_synapse_that_denies_the_room_while_its_state_is_partial() {
+    const PARTIAL: &str = r#"{"errcode":"ORG.MATRIX.MSC3895_UNABLE_DUE_TO_PARTIAL_STATE"}"#;
     let mut scene = Scene::new(Speaks::PlainMatrix).await;
-    scene.home.set("federation.restored_wait_s", 0);
     scene.restore().await;
     scene.home.kill();
+    let asked = Arc::new(AtomicUsize::new(0));
+    let counter = asked.clone();
     scene.gate.release();
-    scene.gate.answer_in_its_place(404, REFUSAL);
-    let before = scene.gate.requests().iter().filter(|it| it.contains("/make_join/")).count();
-    scene.home.start().await;
+    scene.gate.answer_some(move |request| {
+        if request.contains("/make_join/") {
+            counter.fetch_add(1, Ordering::Relaxed);
+            return Some((404, r#"{"errcode":"M_NOT_FOUND"}"#));
+        }
+        request.contains("/federation/").then_some((403, PARTIAL))
+    });
+
+    scene.home.set("federation.restored_wait_s", 0).start().await;
 
     let is_asked_again = async || {
         scene.is_refused().await;
-        (scene.gate.requests().iter().filter(|it| it.contains("/make_join/")).count() > before + 1)
-            .then_some(())
+        (asked.load(Ordering::Relaxed) >= 6).then_some(())
     };
-    eventually("it is asked again", is_asked_again).await;
-
+    eventually("the hub is asked again and again", is_asked_again).await;
+    scene.gate.answer_some(|_| None);
     scene.goes_on_in_order().await;
 }
 

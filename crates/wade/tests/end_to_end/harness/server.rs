@@ -163,6 +163,7 @@ impl Server {
 
     /// `wade <subcommand>` with this server's settings, ready for more arguments.
     pub(crate) fn command(&self, subcommand: &str) -> Command {
+        assert!(self.settings.contains_key("federation.notaries"), "no test may ask the default");
         let lines = self.settings.iter().map(|(name, value)| format!("{name} = {value}\n"));
         let config = self.folder.join("wade.toml");
         fs::write(&config, lines.collect::<String>()).unwrap();

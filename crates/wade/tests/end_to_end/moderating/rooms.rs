@@ -1,6 +1,6 @@
 use serde_json::json;
 
-use super::{line_with, sees_leave, try_wade, wade};
+use super::{admin, line_with, sees_leave, try_wade, wade};
 use crate::harness::{Server, Speaks, User, World, escape, eventually};
 
 async fn restart_and_erase(server: &mut Server, room: &str) {
@@ -212,6 +212,7 @@ async fn a_plain_server_that_was_away_during_a_purge_is_told_of_the_leaves() {
     hub.stop().await;
     ada.say(&room, "Nobody will get this").await;
     wade(&home, &format!("rooms purge {room}")).await;
+    wade(&home, &format!("rooms purge --force {room}")).await;
     home.set("federation.rejoin_after_s", u16::MAX);
     restart_and_erase(&mut home, &room).await;
     home.kill();
@@ -220,6 +221,36 @@ async fn a_plain_server_that_was_away_during_a_purge_is_told_of_the_leaves() {
 
     sees_leave(&bob, &room, &ada).await;
     sees_leave(&bob, &room, &cy).await;
+}
+
+#[tokio::test]
+async fn a_purged_room_is_erased_only_once_another_server_has_our_last_message() {
+    for hub_speaks in [Speaks::Wade, Speaks::PlainMatrix] {
+        let world = World::new();
+        let (mut home, (mut hub, _gate)) = tokio::join!(world.wade(), world.gated(hub_speaks));
+        let (ada, bob) = tokio::join!(home.user("ada"), hub.user("bob"));
+        let room = bob.create_public_room().await;
+        ada.join(&room, hub.name()).await;
+        ada.state(&room).await;
+        hub.stop().await;
+        let said = ada.say(&room, "Goodbye").await;
+
+        let printed = wade(&home, &format!("rooms purge {room}")).await;
+        home.crash_and_restart().await;
+        home.kill();
+        hub.start().await;
+        home.start().await;
+
+        bob.sees(&room, &said).await;
+        assert!(printed.contains("no other server has our last message"), "{printed}");
+        ada.event(&room, &said).await.refused(404, "M_NOT_FOUND");
+        let is_delivered = async || {
+            let printed = wade(&home, &format!("rooms purge {room}")).await;
+            printed.contains("Restart the server").then_some(())
+        };
+        eventually("the delivery is saved", is_delivered).await;
+        restart_and_erase(&mut home, &room).await;
+    }
 }
 
 #[tokio::test]
@@ -339,6 +370,25 @@ async fn an_admin_joins_a_user_to_a_room_only_where_its_rules_or_the_admins_invi
     let joined = cy.get("/joined_rooms").await.ok();
     let has = [&far, &hers, &eves].map(|room| joined["joined_rooms"].to_string().contains(room));
     assert_eq!(has, [true, true, false]);
+}
+
+#[tokio::test]
+async fn a_forced_join_goes_through_the_server_that_it_names_and_leaves_no_invite_if_it_fails() {
+    let world = World::new();
+    let (home, hub) = tokio::join!(world.wade(), world.wade());
+    let (ada, cy, bob) = tokio::join!(admin(&home, "ada"), home.user("cy"), hub.user("bob"));
+    let force = async |room: &str| {
+        let path = format!("/_synapse/admin/v1/join/{}?server_name={}", escape(room), hub.name());
+        ada.post(&path, json!({ "user_id": cy.id })).await
+    };
+    let (far, shut) = (bob.create_public_room().await, ada.create_room(json!({})).await);
+    ada.set_state(&shut, "m.room.join_rules", json!({ "join_rule": "private" })).await;
+
+    force(&shut).await.refused(403, "M_FORBIDDEN");
+    assert_eq!(force(&far).await.text("room_id"), far);
+
+    let member = ada.content(&shut, &format!("m.room.member/{}", cy.id)).await;
+    assert_eq!(member.text("membership"), "leave");
 }
 
 #[tokio::test]

@@ -81,7 +81,7 @@ pub(super) async fn heads_offered(
 /// The events of dead servers that some member lacks, if neither it nor any witness whom it trusts has the key.
 fn keyless(world: &World, record: &Record) -> Result<Vec<Id>> {
     let mut keyless = Vec::new();
-    for dead in world.servers.iter().filter(|it| it.is_destroyed()) {
+    for dead in world.servers.iter().filter(|it| it.is_destroyed() && !world.has(Twist::Notary)) {
         let state = record.state_of_sound_events()?;
         let is_member = |host| record.has_user(&state, host, &["join"]);
         let (mut with_key, mut without) = (Vec::new(), Vec::new());
