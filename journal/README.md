@@ -31,6 +31,7 @@ is the machine's load average.
 - [After an old or empty disk](lost-disks.md)
 - [Without its ledger, a restore ends all sessions and closes registration](a-restore-without-its-ledger.md)
 - [A purged room of an old SQLite file is closed, and lost removals are made again](closed-rooms.md)
+- [One order for a restore](one-order-for-a-restore.md)
 - [The caveats in the operator's pages](operators-caveats.md)
 - [A resident is brought up to date before a rejoin](rejoining.md)
 - [A room is imported with Synapse's verdicts and states](importing-synapse.md)

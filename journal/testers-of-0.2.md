@@ -9,7 +9,7 @@ Others then had half an hour with a group of fixes. A *find* is a script that br
 |---|---|---|
 | the core | 3 | Two were in bans that redact, [which are taken out](bugs/a-redacting-ban-that-lost-blanked-its-target.md). [Replaced state was shown across an absence](bugs/replaced-state-was-shown-across-an-absence.md). |
 | clients and bridges | 12 | Six were in bans that redact. The others are mended: [presence](bugs/presence-reached-a-stranger-through-a-partial-room.md), [a thread's count](bugs/a-thread-counted-replies-that-crossed-a-join.md), [a browser's moderators](bugs/a-browser-got-neither-members-nor-moderators.md), and [three in following an upgrade](bugs/following-an-upgrade-had-three-holes.md). |
-| the operator's tools | 10 | Five were in the export of a whole server, [which is taken out](exporting.md). [An imported room expired](bugs/an-imported-room-expired-at-once.md), [a standby kept its old settings](bugs/a-standby-took-over-with-its-old-settings.md) in two ways, and a restore without its ledger brought back rooms that were left. An export has the text of a redacted invite by email, which signatures need, so its page says so. |
+| the operator's tools | 10 | Five were in the export of a whole server, [which is taken out](exporting.md). [An imported room expired](bugs/an-imported-room-expired-at-once.md), [a standby kept its old settings](bugs/a-standby-took-over-with-its-old-settings.md) in two ways, and [a move brought back rooms that were left](bugs/a-move-brought-back-rooms-that-were-left.md). An export has the text of a redacted invite by email, which authorization needs, so its page says so. |
 | the first fixes | 5 | Three were caused by a fix, wholly or in part, and two were left by one. All are mended: [a state redaction](bugs/a-redaction-stayed-if-its-sender-left-before-their-ban-came.md), [an invitee's preview](bugs/a-made-up-invite-opened-a-private-summary.md), [strangers' requests](bugs/a-stranger-asking-about-a-space-stalled-all-rooms.md), [walks of spaces](bugs/old-walks-crowded-out-new-ones.md) and [an admin's level](bugs/make-admin-gave-too-little-to-upgrade.md). |
 
 ## What we learned
