@@ -22,6 +22,7 @@
 
 mod ancestry;
 mod attested;
+mod backlog;
 mod blocking;
 mod by_server;
 mod cache;
@@ -38,6 +39,7 @@ mod error;
 mod expiry;
 mod export;
 mod fair_list;
+mod flagged_marks;
 mod full_state;
 mod gate;
 mod guesses;
@@ -94,6 +96,7 @@ pub use self::tests::play_random_room;
 pub use self::{
     ancestry::{Descent, long_walk::LongWalk},
     attested::{Attested, AttestedChange},
+    backlog::{Backlog, UnappliedChange},
     claimed_levels::{Claim, ClaimedLevels, HeardOnLevels},
     copy::{Difference, ListedState, RoomCopy},
     destinations::Destinations,

@@ -382,11 +382,14 @@ impl Feed {
     }
 
     async fn note_as_taken(&self, body: &str) -> Result<()> {
-        let (appservice, ids) = (self.appservice.id(), transaction::whole_events(body));
-        let events = Vec::from_iter(ids.iter().map(|id| BridgedEvent::new(appservice, id)));
-        let is_empty = events.is_empty();
-        let note = move |store: &Store| Result::<_>::Ok(store.note_as_bridged(events));
-        if !is_empty && let Err(error) = self.store.read(note).await? {
+        let (appservice, rooms) = (self.appservice.id(), self.sources.rooms.clone());
+        let (name, body) = (appservice.to_owned(), body.to_owned());
+        let note = move |store: &Store| {
+            let ids = transaction::whole_events(&rooms, &body);
+            let events = Vec::from_iter(ids.iter().map(|id| BridgedEvent::new(&name, id.as_str())));
+            Result::<_>::Ok(if events.is_empty() { Ok(()) } else { store.note_as_bridged(events) })
+        };
+        if let Err(error) = self.store.read(note).await? {
             tracing::debug!(appservice, "a restore could send it events again: {error}");
         }
         Ok(())

@@ -7,12 +7,13 @@
 use std::fmt;
 
 use ruma::UserId;
+use serde::{Serialize, Serializer};
 use wade_graph::Membership;
 use wade_http::MatrixError;
 use wade_rooms::{LogIndex, Mark, Result, View};
 use wade_store::{Loss, Moment, Store, StreamPosition, change_index::MemoryPosition};
 
-use super::{Flagged, Token, Unsent};
+use super::{Token, Unsent};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Since {
@@ -33,8 +34,7 @@ pub(crate) struct Since {
 impl Since {
     /// Any other kind of token is as for [`Token::parse`].
     pub(crate) fn parse(text: Option<&str>, store: &Store) -> Result<Option<Self>, MatrixError> {
-        let (text, _) = Flagged::split_off(text.unwrap_or_default());
-        let (text, unsent) = Unsent::split_off(text);
+        let (text, unsent) = Unsent::split_off(text.unwrap_or_default());
         let (text, loss) = text.split_once('L').unwrap_or((text, ""));
         let (text, date) = text.split_once('H').unwrap_or((text, ""));
         let (text, lazy_until) = text.split_once('Z').unwrap_or((text, ""));
@@ -50,7 +50,12 @@ impl Since {
             let mut loss = store.loss_of(moment);
             // A room may still be held back from the client since the earlier loss.
             loss.shared = earlier.map_or(loss.shared, |earlier| earlier.shared.min(loss.shared));
-            let (token, unsent) = (shared(loss, store), Unsent::default());
+            let token = shared(loss, store);
+            let unsent = Unsent {
+                to_device_from: unsent.to_device_from,
+                to_device_after_loss: store.surely_shared_with(moment),
+                ..Unsent::default()
+            };
             let lazy_until = lazy_until.min(Some(loss.shared));
             let (loss, latest_lost_date) = (Some(loss), latest_date);
             return Ok(Some(Self {
@@ -139,6 +144,12 @@ pub(crate) fn moment_for(view: &View, user: &UserId, moment: Moment) -> Result<M
 
 fn shared(loss: Loss, store: &Store) -> Token {
     Token::Stream(store.moment(loss.shared), MemoryPosition::default())
+}
+
+impl Serialize for Since {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
 }
 
 impl fmt::Display for Since {
