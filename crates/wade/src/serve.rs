@@ -25,6 +25,7 @@ use crate::{
     one_port::one_port,
     process,
     reload::EarlyReloads,
+    restoring::Redone,
     rotate_key::refuse_retired_key,
     settings::Settings,
     storage::Storage,
@@ -103,6 +104,7 @@ async fn start_and_serve(mut settings: Settings, starting_on: &mut Option<Postgr
 
     let ledger = ledger::writable(&home.storage.folder);
     lost_keys::follow_ledger(&mut home, &ledger, &settings.federation.conduct.old_keys).await?;
+    let redone = Redone::on(&home, &settings.media).await?;
     let note_in_ledger = LastCommit::in_ledger(&ledger, &home.store);
     let last_kept = note_in_ledger.read();
     let kept = home.store.read(move |store| store.keep_ledger_in(ledger, last_kept)).await;
@@ -112,7 +114,7 @@ async fn start_and_serve(mut settings: Settings, starting_on: &mut Option<Postgr
         (settings.client_serves_federation, settings.federation.serve_clients);
     let reloads = reloads.apply_to(&mut settings);
     let Assembled { client_api, federation_api, monitor, clock, uplink, reloadable } =
-        assemble(settings, &home).await?;
+        assemble(settings, &home, redone).await?;
     // Before any request, since a restore takes a ledger without this note for none.
     if last_kept.is_none() && home.store.complete_ledger() {
         note_in_ledger.note(&home.store);
