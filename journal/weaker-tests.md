@@ -11,6 +11,10 @@ A reading of the changes from `9ad26035` to `74815e76` found tests that asserted
 | look only at the last event with a way back, or expect a valid join behind a gap to be left out (ruling 31) | also demands the true state or a flag that lasts. |
 | be deleted with the states that peers told across a gap | is back in `lost_gaps.rs` and `stale_states.rs`, and demands the true state or a flag. |
 
+That at once showed [a join that flagged nothing](bugs/a-cited-join-behind-a-gap-flagged-nothing.md). After a restart, the changes that only a witness's state had named are forgotten until it is asked again, so those tests have it tell again. We did not measure for how long the flag can be down meanwhile.
+
+A test of an old branch beside an invented parent took either of two states. A server that was there must now have the true one. One that joined later has the other, unflagged, which is an expected failure.
+
 The two stories of a true fork behind a gap are expected to fail. That fork has only messages, so no change waits, and yet it would undo a ban in resolution.
 To flag for it would let any member flag a room for good by one invented parent, with no power at all. Whoever holds the parent serves it, and the fork then counts.
 

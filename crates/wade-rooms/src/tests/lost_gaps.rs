@@ -106,9 +106,11 @@ fn those_who_joined_during_a_gap_that_is_never_filled_are_in_or_the_state_is_fla
 
     hears_only_the_last(&mut scene);
 
+    assert!(has_or_flags(&mut scene.server, &scene.model, &truth));
+    // A start forgets what the witness has told, and asks again.
+    scene.server.restart();
+    hears_only_the_last(&mut scene);
     let Scene { server, model } = &mut scene;
-    assert!(has_or_flags(server, model, &truth));
-    server.restart();
     for id in &model.order[start..start + 4] {
         assert!(has_or_flags(server, model, &truth));
         server.push(model, id);

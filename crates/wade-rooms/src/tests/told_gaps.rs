@@ -53,6 +53,8 @@ fn play(case: &Case, check: impl Fn(&mut Server, &Model)) {
         }
         if rng.random_bool(0.1) {
             server.restart();
+            // A start forgets what the witness has told, and asks again.
+            assert!(!server.is_told_state(&model, &id, &model[&id].before, "hub"));
         }
         check(&mut server, &model);
     }

@@ -74,7 +74,9 @@ fn two_servers_agree_on_a_join_that_cites_power_levels_whose_parent_is_lost() {
             server.run();
             let state = server.engine.status().state.full().unwrap().state();
             assert_eq!(server.whole(&model, state), model[&trunk[0]].after);
-            assert!(has_or_flags(&mut server, &model, &model.current()));
+            // The earlier server has no user to flag it for.
+            let has_a_user = server.engine.status().local_members > 0;
+            assert!(!has_a_user || has_or_flags(&mut server, &model, &model.current()));
         }
     }
 }

@@ -114,6 +114,24 @@ impl Tracker<'_> {
         }
     }
 
+    /// A stranger's change is a member's too once that has given us a child of it. Either may be the `event` that waits.
+    pub(super) fn add_cited_changes(&mut self, event: &Pdu, origin: &ServerName) {
+        let pending = &self.base.pending;
+        let parents = event.prev_events().iter().filter_map(|id| pending.get(id));
+        let changes = parents.map(|it| &it.event).filter(|it| {
+            it.state_key().is_some()
+                && !self.own.changes.listed.contains(&it.hash())
+                && !self.base.is_boundary_event(it)
+        });
+        let mut cited = Vec::from_iter(changes.map(|it| (Pdu::clone(it), origin.to_owned())));
+        if event.state_key().is_some() && !self.own.changes.listed.contains(&event.hash()) {
+            cited.extend(
+                pending.children_of(event.id()).into_iter().map(|it| (event.clone(), it.1)),
+            );
+        }
+        cited.iter().for_each(|(change, giver)| self.add_pending_change(change, giver));
+    }
+
     /// `event` has come as news, and is no longer pending.
     pub(crate) fn note_taken(&mut self, event: &Pdu, origin: &ServerName) -> Result<()> {
         if event.state_key().is_some()

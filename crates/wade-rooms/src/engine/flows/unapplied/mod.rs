@@ -147,6 +147,7 @@ impl Tracker<'_> {
             }
         }
         self.add_pending_change(event, origin);
+        self.add_cited_changes(event, origin);
         Ok(())
     }
 
