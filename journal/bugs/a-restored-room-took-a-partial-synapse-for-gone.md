@@ -10,4 +10,4 @@
 
 **The test.** `a_restored_room_waits_for_a_synapse_that_denies_the_room_while_its_state_is_partial`.
 
-**The cost.** Two more small requests to such a peer, only after a loss. If its state never turns full, the room waits for `wade sign-anyway`, as for a peer that is down.
+**The cost.** Two more small requests to such a peer, only after a loss. If its state never turns full, the room waits for `wade sign-anyway`, as for a peer that is down. That is no rare end: in the tester's story Synapse gave up its resync while we were down, and was still partial two minutes after our return. We found no request by which a partial Synapse names its heads.
