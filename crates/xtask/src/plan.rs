@@ -29,6 +29,7 @@ const UNTIMED_SECURITY: &[&str] = &[
     "security::impersonation::",
     "security::members_word::",
     "security::planted_keys::",
+    "security::restrictions::",
     "security::standing::",
     "security::unstorable_events::",
     "security::ways_in::",
