@@ -13,9 +13,11 @@ use wade_store::Sqlite;
 
 use crate::{secrets::key_version, text_file};
 
-/// Says that the database has been put back to an earlier copy. The next start removes it.
-/// `wade restore` names its backup there, so that it can go on after an interruption.
+/// Says that the database has been put back to an earlier copy. It goes once the rooms have heard of that.
+/// `wade restore` names its backup there, so that it can go on after an interruption. No server starts unless it is empty.
 pub(crate) const RESTORED_FILE: &str = "restored";
+/// What `wade restored` writes there.
+pub(crate) const BY_RESTORED: &str = "wade restored";
 /// Says that a database which holds no server yet is meant for an import from Synapse.
 pub(crate) const IMPORTING_FILE: &str = "importing";
 /// Says that the server is in PostgreSQL, so that a command which lacks its URL does not turn to SQLite.
@@ -30,9 +32,11 @@ pub(crate) const UNUSED_KEY_FILE: &str = "key-is-unused";
 pub(crate) const REGISTRATION_TOKEN_FILE: &str = "registration.token";
 /// What Synapse added to passwords before hashing them. Only a server that was imported may have it.
 pub(crate) const PEPPER_FILE: &str = "password.pepper";
-/// The secrets that go wherever the database goes.
-pub(crate) const LASTING_SECRETS: [&str; 3] =
-    [SIGNING_KEY_FILE, REGISTRATION_TOKEN_FILE, PEPPER_FILE];
+/// The notaries that Synapse trusted. Only a server that was imported has it.
+pub(crate) const NOTARIES_FILE: &str = "notaries.json";
+/// The files that go wherever the database goes.
+pub(crate) const LASTING_SECRETS: [&str; 4] =
+    [SIGNING_KEY_FILE, REGISTRATION_TOKEN_FILE, PEPPER_FILE, NOTARIES_FILE];
 /// A registration token that makes one admin. Deleting the file gets a new one at the next start.
 pub(crate) const ADMIN_TOKEN_FILE: &str = "admin.token";
 /// What the command line shows to the admin API. Deleting the file gets a new one at the next start.

@@ -7,7 +7,6 @@ mod admin_api;
 mod assembly;
 mod availability;
 mod backup;
-mod catching_up;
 mod damaged_log;
 mod data_dir;
 mod disk;
@@ -29,13 +28,12 @@ mod lost_keys;
 mod memory;
 mod metrics;
 mod migrate;
-mod missing_ledger;
 mod moderation;
+mod notaries;
 mod one_port;
-mod owed_redactions;
 mod process;
 mod reload;
-mod removals;
+mod restoring;
 mod rotate_key;
 mod secrets;
 mod serve;
@@ -53,7 +51,7 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 
 pub use crate::embedded::Embedded;
-use crate::{catching_up::Choices, settings::Settings};
+use crate::{restoring::Choices, settings::Settings};
 
 /// A Matrix homeserver that joins huge rooms in seconds.
 #[derive(Parser)]
@@ -87,13 +85,13 @@ enum Configured {
     Moderate(moderation::Command),
     /// Give a stopped server a new signing key, and retire the old one.
     RotateKey,
-    /// Write a room, a user or everything of a stopped server to plain files.
+    /// Write a room or a user of a stopped server to plain files.
     #[command(subcommand)]
     Export(export::Export),
-    /// Load a room into a stopped server, or a whole server's export into an empty one.
+    /// Load a room into a stopped server.
     Import {
-        /// The room's signed events, one a line, each after its auth events, or the export's folder.
-        #[arg(value_name = "ROOM.jsonl|FOLDER")]
+        /// The room's signed events, one a line, each after its auth events.
+        #[arg(value_name = "ROOM.jsonl")]
         events: PathBuf,
     },
     /// Fill a new server from a stopped Synapse, which is left as it is.
@@ -152,22 +150,19 @@ fn run_with(settings: Settings, command: Configured) -> Result<()> {
         Configured::Moderate(command) => runtime.block_on(command.run(&settings)),
         Configured::RotateKey => runtime.block_on(rotate_key::rotate_key(&settings)),
         Configured::Export(export) => runtime.block_on(export.run(&settings)),
-        Configured::Import { events } if events.is_dir() => {
-            runtime.block_on(export::import_server(&settings, &events))
-        }
         Configured::Import { events } => runtime.block_on(import::import(settings, &events)),
         Configured::ImportSynapse(import) => import.run(&settings, &runtime),
         Configured::Backup(backup) => backup::backup(&settings, backup),
         Configured::Restore { folder, choices } => {
             backup::restore(&settings, &folder).and_then(|()| {
-                runtime.block_on(catching_up::restored(&settings, Some(&folder), choices))
+                runtime.block_on(restoring::restored(&settings, Some(&folder), choices))
             })
         }
         Configured::Restored(choices) => {
-            runtime.block_on(catching_up::restored(&settings, None, choices))
+            runtime.block_on(restoring::restored(&settings, None, choices))
         }
         Configured::SignAnyway { room } => {
-            runtime.block_on(catching_up::sign_anyway(&settings, room))
+            runtime.block_on(restoring::sign_anyway(&settings, room))
         }
         Configured::Migrate { without_long_keys } => migrate::migrate(&settings, without_long_keys),
     };

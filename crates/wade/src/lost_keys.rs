@@ -62,7 +62,7 @@ pub(crate) async fn follow_ledger(
         successor.is_some_and(|it| known.backdate_retirement(&old.key_id(), it.since));
     for (nth, it) in listed.iter().enumerate().filter(|(_, it)| it.id != id) {
         if !known.has(&it.id) {
-            known.add_retired(it.id.clone(), it.key, home.store.latest_date()?);
+            known.add_retired(it.id.clone(), it.key, home.store.signed_until(&old.server_name)?);
             has_changed = true;
         }
         has_changed |=
@@ -75,8 +75,7 @@ pub(crate) async fn follow_ledger(
     }
     if listed.last().is_none_or(|last| last.id != id || last.key != key) {
         let known = ImportedKeys::stored(&old.server_name, &home.store)?;
-        let now = home.store.latest_date()?;
-        let since = known.end_of_others(&id).map_or(now, |end| end.min(now));
+        let since = known.end_of_others(&id, &home.store)?;
         // A takeover must not wait for a sync, nor a start for room on the disk. The next start tries again.
         if let Err(error) = append(&file, Listed { id, key, since }.line().as_bytes()) {
             tracing::warn!("{error:#}");
@@ -107,7 +106,8 @@ fn inherit_ledgers(
             old_keys.get(&it.id).is_some_and(|old| old.as_bytes() == it.key.as_bytes())
         };
         let lineage = other.file_stem().and_then(|it| it.to_str()?.parse().ok());
-        let is_ours = if lineage > Some(store.lineage()) {
+        let is_younger = lineage > Some(store.lineage());
+        let is_ours = if is_younger {
             theirs.iter().any(|it| is_listed(it) || is_in_use(it) || is_named(it))
         } else {
             let has_kept_key = store.began_as_a_restore()?;
@@ -131,8 +131,8 @@ fn inherit_ledgers(
         fs::write(ours, String::from_iter(theirs.iter().chain(later).map(Listed::line)))?;
         File::open(ours)?.sync_all()?;
         let [from, to] = [&other, ours].map(|it| it.with_extension(LAST_COMMIT_FILE));
-        if from.try_exists()? && !to.try_exists()? {
-            // It shows that the ledger has outlived the loss.
+        if !is_younger && from.try_exists()? && !to.try_exists()? {
+            // It shows that the ledger has outlived the loss. That of a younger database may have begun after it.
             fs::copy(from, to)?;
         }
         // Last, so that a crash has it all done again.

@@ -24,6 +24,8 @@ use crate::{
     metrics::Metrics,
     one_port::one_port,
     process,
+    reload::EarlyReloads,
+    restoring::Redone,
     rotate_key::refuse_retired_key,
     settings::Settings,
     storage::Storage,
@@ -54,10 +56,11 @@ fn start_over() -> Result<()> {
 }
 
 /// If the start fails after the lease was taken, `starting_on` is left with the database.
-async fn start_and_serve(settings: Settings, starting_on: &mut Option<Postgres>) -> Result<()> {
+async fn start_and_serve(mut settings: Settings, starting_on: &mut Option<Postgres>) -> Result<()> {
     let space = disk::Space::of(&settings)?;
     let mut stop_signal = pin!(process::stop_signal()?);
-    let (hangups, reloads) = (process::hangups()?, process::hangups()?);
+    let hangups = process::hangups()?;
+    let mut reloads = EarlyReloads::new(process::hangups()?, &settings);
     process::raise_open_files_limit();
     wade_tasks::spawn_worker("measuring memory", memory::measure(settings.memory_bytes));
 
@@ -78,6 +81,7 @@ async fn start_and_serve(settings: Settings, starting_on: &mut Option<Postgres>)
                 let (folder, postgres) = active?;
                 Storage::on_postgres(folder, starting_on.insert(postgres).clone())?
             }
+            () = reloads.follow() => return Ok(()),
             () = &mut stop_signal => return Ok(()),
         },
     };
@@ -100,6 +104,7 @@ async fn start_and_serve(settings: Settings, starting_on: &mut Option<Postgres>)
 
     let ledger = ledger::writable(&home.storage.folder);
     lost_keys::follow_ledger(&mut home, &ledger, &settings.federation.conduct.old_keys).await?;
+    let redone = Redone::on(&home, &settings.media).await?;
     let note_in_ledger = LastCommit::in_ledger(&ledger, &home.store);
     let last_kept = note_in_ledger.read();
     let kept = home.store.read(move |store| store.keep_ledger_in(ledger, last_kept)).await;
@@ -107,8 +112,9 @@ async fn start_and_serve(settings: Settings, starting_on: &mut Option<Postgres>)
 
     let (peers_too, clients_too) =
         (settings.client_serves_federation, settings.federation.serve_clients);
+    let reloads = reloads.apply_to(&mut settings);
     let Assembled { client_api, federation_api, monitor, clock, uplink, reloadable } =
-        assemble(settings, &home).await?;
+        assemble(settings, &home, redone).await?;
     // Before any request, since a restore takes a ledger without this note for none.
     if last_kept.is_none() && home.store.complete_ledger() {
         note_in_ledger.note(&home.store);

@@ -15,8 +15,9 @@ use wade_accounts::Accounts;
 use wade_federation::Remote;
 use wade_graph::{Draft, Membership};
 use wade_http::{MatrixError, Result};
+use wade_index::Indexer;
 use wade_limits::users::{FINALISED_EVENTS, SCHEDULED_EVENTS};
-use wade_rooms::{ClientTransaction, Rooms};
+use wade_rooms::{ClientTransaction, Room, Rooms};
 use wade_store::{
     Batch, Store,
     delayed_events::{DelayedEvent, Scheduled},
@@ -26,6 +27,7 @@ use wade_tasks::{Turns, spawn_service};
 use super::{
     Notices, StateWait, content_from, find,
     lost_sends::{self, LostSend},
+    relations,
     send::{send, sent_under},
 };
 use crate::{rate_limit::Limiters, reading::DELAYED_SCOPE, session::Session, suspension};
@@ -47,6 +49,7 @@ pub(super) enum Action {
 #[derive(Clone)]
 pub(crate) struct Scheduler {
     accounts: Accounts,
+    indexer: Indexer,
     limiters: Arc<Limiters>,
     notices: Notices,
     remote: Remote,
@@ -76,7 +79,7 @@ pub(super) fn draft_of(event: &DelayedEvent) -> Result<Draft> {
 impl Scheduler {
     pub(crate) fn start(
         store: Store,
-        rooms: Rooms,
+        (rooms, indexer): (Rooms, Indexer),
         accounts: Accounts,
         limiters: Arc<Limiters>,
         notices: Notices,
@@ -84,8 +87,18 @@ impl Scheduler {
         state_wait: StateWait,
     ) -> Self {
         let (turns, added) = (Turns::new(1).into(), Arc::default());
-        let scheduler =
-            Self { accounts, limiters, notices, remote, rooms, state_wait, store, turns, added };
+        let scheduler = Self {
+            accounts,
+            indexer,
+            limiters,
+            notices,
+            remote,
+            rooms,
+            state_wait,
+            store,
+            turns,
+            added,
+        };
         spawn_service("delayed events", scheduler.clone().run());
         scheduler
     }
@@ -149,12 +162,15 @@ impl Scheduler {
             return Err(suspension::refusal());
         }
         let event = self.get_own(user, id).await?;
-        let too_late = |why| Err(MatrixError::new(StatusCode::CONFLICT, ErrorCode::Unknown, why));
+        let too_late = |why: &str| {
+            Err(MatrixError::new(StatusCode::CONFLICT, ErrorCode::Unknown, why.to_owned()))
+        };
         let outcome: Option<Value> = event.outcome.as_ref().map(|it| json!(it));
         let is_sent = match &outcome {
             Some(outcome) => outcome["event_id"].is_string(),
             None => self.sent_as(&event).await?.is_some(),
         };
+        let why_not_sent = outcome.as_ref().and_then(|it| it["error"]["error"].as_str());
         match (action, outcome.is_some()) {
             (Action::Send, false) => {
                 self.finalise(&event, json!({ "event_id": self.send(&event).await? })).await
@@ -162,7 +178,7 @@ impl Scheduler {
             (Action::Send, true) if is_sent => Ok(()),
             _ if is_sent => too_late("The event has been sent"),
             (Action::Cancel, true) => Ok(()),
-            (_, true) => too_late("The event has been cancelled"),
+            (_, true) => too_late(why_not_sent.unwrap_or("The event has been cancelled")),
             (Action::Cancel, false) => self.finalise(&event, json!({})).await,
             (Action::Restart, false) => {
                 let mut batch = Batch::default();
@@ -253,7 +269,16 @@ impl Scheduler {
         if draft.stated_membership() == Some(Membership::Leave) {
             self.notices.check_may_leave(&event.sender, room.id()).await?;
         }
+        self.check_relation(&room, event).await?;
         send((self.state_wait, &self.remote), &room, draft, transaction_of(event), false).await
+    }
+
+    /// As for a message that is sent at once.
+    pub(super) async fn check_relation(&self, room: &Room, event: &DelayedEvent) -> Result<()> {
+        if event.state_key.is_some() {
+            return Ok(());
+        }
+        relations::check_new(&self.indexer, room, &draft_of(event)?, &transaction_of(event)).await
     }
 
     async fn sent_as(&self, event: &DelayedEvent) -> Result<Option<OwnedEventId>> {

@@ -35,6 +35,8 @@ pub(crate) struct Outsiders {
     pub(crate) reviewed: Option<(State, LastingTips)>,
     /// Each has had its one chance to be merged away, which costs a resolution.
     offered: BTreeSet<EventIndex>,
+    /// Whether to cite the uncounted heads would change the state, as of `checked`.
+    pub(crate) would_merge_change: bool,
     /// The heads' states and the uncounted heads, when all of the latter were found safe to cite.
     checked: Option<(Merge, Vec<EventIndex>)>,
     /// Those that have come to count since the log ended there. None does so twice without a new
@@ -220,6 +222,10 @@ impl HeadKeeper<'_> {
             let parents = self.parents_to_merge()?;
             self.present.heads.retain_uncounted(|head| parents.contains(&head));
             self.own.outsiders.checked = heads(&self.present.heads);
+            let counted = self.present.heads.to_cite();
+            self.own.outsiders.would_merge_change = !self.branches_to_merge()?.is_empty()
+                && (self.digest_after(&parents)?.zip(self.digest_after(&counted)?))
+                    .is_none_or(|(merged, counted)| merged != counted);
         }
         Ok(())
     }
