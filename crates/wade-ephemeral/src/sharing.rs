@@ -123,7 +123,6 @@ pub(crate) fn require_own_user(origin: &ServerName, user: &UserId) -> Result<()>
 pub(crate) fn is_remote_member(view: &View, user: &UserId) -> wade_rooms::Result<bool> {
     Ok(view.status().is_live()
         && view.is_open_to(user.server_name())?
-        && !view.restricts(user)?
         && match view.lookup(view.status().state, Slot::member(user))? {
             Lookup::Unknown => true,
             known => known.found().is_some_and(|entry| entry.membership == Some(Membership::Join)),

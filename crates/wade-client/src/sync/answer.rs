@@ -246,9 +246,11 @@ impl<'a> Answer<'a> {
         for (id, update) in updates {
             match update {
                 RoomUpdate::Joined(joined) => {
-                    let JoinedUpdate { entry, view, is_new, .. } = *joined;
+                    let JoinedUpdate { entry, view, is_new, ends_a_hold, .. } = *joined;
                     match &mut presence {
-                        Some(presence) if is_new => presence.add_members_of(&view)?,
+                        Some(presence) if is_new || ends_a_hold => {
+                            presence.add_members_of(&view)?
+                        }
                         Some(presence) => {
                             presence.add(entry.timeline.joiners().map(UserId::to_owned))
                         }

@@ -29,6 +29,8 @@ pub(super) struct JoinedUpdate {
     pub end: Mark,
     /// Whether the client did not follow the room before.
     pub is_new: bool,
+    /// Whether its token is from a hold that is over, so that it has missed what is not in the log.
+    pub ends_a_hold: bool,
 }
 
 impl RoomUpdate {
@@ -70,11 +72,11 @@ impl RoomUpdate {
                     return Ok(left.map(|entry| Self::Left(entry.into())));
                 };
                 let (is_new, end) = (joined.is_new(), joined.end());
-                let Some(entry) = joined.entry(extras(is_new || ask.position() != token)?, sent)?
-                else {
-                    return Ok(None);
-                };
-                Self::Joined(Box::new(JoinedUpdate { entry, view, end, is_new }))
+                let ends_a_hold = ask.position() != token && !view.status().is_held(user);
+                let mut extras = extras(is_new || ends_a_hold)?;
+                extras.is_due |= ends_a_hold;
+                let Some(entry) = joined.entry(extras, sent)? else { return Ok(None) };
+                Self::Joined(Box::new(JoinedUpdate { entry, view, end, is_new, ends_a_hold }))
             }
             (_, Source::Graph(room)) => {
                 *sent = SentInRoom::default();

@@ -413,7 +413,7 @@ fn live_events(timeline: &TimelineSection, room: &UserRoom, context: &Context) -
 /// `None` if the room has not moved. One that is new to the client is no older than the user's join, or
 /// than the oldest event of a search that was cut short. A sender's clock can neither sink a room, nor put it above those that are still to come.
 fn bump_stamp(
-    JoinedUpdate { entry, view, end, is_new }: &JoinedUpdate,
+    JoinedUpdate { entry, view, end, is_new, .. }: &JoinedUpdate,
     ask: &Ask,
     context: &Context,
 ) -> Result<Option<MilliSecondsSinceUnixEpoch>> {

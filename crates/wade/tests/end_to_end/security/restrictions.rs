@@ -12,6 +12,7 @@ use super::{
     standing::{call, needs_a_user, telling},
 };
 use crate::{
+    ephemeral::send_edu,
     harness::{Dialler, Gate, Puppet, Server, Speaks, User, World, escape, eventually, x_matrix},
     joining::{Pen, converge, has_membership, is_interim, pdu, promote, push},
     push::pushers::{Gateway, set_pusher},
@@ -327,7 +328,8 @@ async fn a_user_keeps_the_state_from_before_an_attested_ban_once_it_counts() {
 
 #[tokio::test]
 async fn a_sync_and_a_pusher_give_all_that_a_false_ban_has_kept_back() {
-    let (scene, mut gateway) = (Scene::new(Known::Pending).await, Gateway::start().await);
+    let (mut scene, mut gateway) = (Scene::new(Known::Pending).await, Gateway::start().await);
+    scene.home.set("presence.enabled", true).crash_and_restart().await;
     let Scene { room, ada, bob, carol, dan, home, .. } = &scene;
     set_pusher(bob, "key", json!({ "url": gateway.url })).await.ok();
     let content = json!({ "membership": "leave" });
@@ -335,7 +337,10 @@ async fn a_sync_and_a_pusher_give_all_that_a_false_ban_has_kept_back() {
     scene.dan_pushes(home, &scene.dans_ban(&bob.id, leave.id().as_str()).await).await;
     let kept_back = [ada.set_topic(room, SECRET).await, ada.say(room, SECRET).await];
     carol.sees(room, &kept_back[1]).await;
-    let held = bob.sync(None).await;
+    let since = bob.token_now().await;
+    let status = json!({ "presence": "online", "status_msg": SECRET });
+    carol.put(&format!("/presence/{}/status", carol.id), status).await.ok();
+    let held = scene.sync_at_once(bob, &since).await;
     assert!(!held.to_string().contains(SECRET), "{held}");
 
     scene.dan_pushes(home, &leave).await;
@@ -346,8 +351,47 @@ async fn a_sync_and_a_pusher_give_all_that_a_false_ban_has_kept_back() {
         kept_back.iter().all(|id| timeline.contains(id)) && !timeline.contains("zqopen"),
         "{sync}"
     );
+    assert!(sync["presence"].to_string().contains(SECRET), "{sync}");
     assert_eq!(gateway.taken().await["event_id"], kept_back[1]);
     bob.say(room, "Back again").await;
+}
+
+/// Carol and Eve each read a message while a ban of Eve is pending, which then proves false.
+async fn receipts_cross_a_false_ban() -> Scene {
+    let scene = Scene::new(Known::Pending).await;
+    let Scene { room, carol, dan, eve, home, open, .. } = &scene;
+    let content = json!({ "membership": "leave" });
+    let leave = scene.dans_pen().await.event("m.room.member", Some(&dan.id), content, open);
+    scene.dan_pushes(home, &scene.dans_ban(eve.user().as_str(), leave.id().as_str()).await).await;
+    carol.reads(room, "m.read", &escape(open), json!({})).await.ok();
+    let read = json!({ eve.user(): { "event_ids": [open], "data": { "ts": 1 } } });
+    send_edu(eve, home, "m.receipt", json!({ room: { "m.read": read } })).await;
+    scene.dan_pushes(home, &leave).await;
+    scene
+}
+
+#[tokio::test]
+async fn a_receipt_is_kept_though_its_users_ban_is_pending() {
+    let Scene { room, carol, eve, .. } = &receipts_cross_a_false_ban().await;
+
+    let sync = carol.sync(None).await;
+
+    let ephemeral = sync["rooms"]["join"][room]["ephemeral"].to_string();
+    assert!(ephemeral.contains(eve.user().as_str()), "{sync}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a receipt that the gate has withheld is never sent")]
+async fn a_server_is_sent_the_receipts_that_a_false_ban_has_kept_back() {
+    let Scene { carol, eve, home, .. } = &receipts_cross_a_false_ban().await;
+
+    // A server's EDUs are sent in order.
+    let other = carol.create_public_room().await;
+    eve.join(&other, home.name()).await;
+    carol.types(&other, 600_000).await.ok();
+
+    let is_sent = json!(eve.is_sent_edu_with(&other).await).to_string().contains("m.receipt");
+    assert!(is_sent, "known issue: a receipt that the gate has withheld is never sent");
 }
 
 #[tokio::test]
