@@ -30,6 +30,11 @@ The price is that reading that join in a scroll also reads the messages that the
 The plan was to send a room as `initial` whenever a late row lies behind what its client has. That would repeat the required state and empty the client's cache every five seconds, where
 [the first page of the gap](late-messages-in-sliding-sync.md) already reaches the late messages. So it is done only if that page may be too short, which is so after every long gap.
 
+## Whether the present is still read first
+
+It was to be turned off by default if any tester's case that needs it still leaked or answered wrongly. With this change, [the gate](one-gate.md) and the wait for the present, the fourteen that we played hold,
+so it stays on. Turning it off would have brought back a wait of 42 s behind 150,000 events. A very large `federation.long_gap` still does that.
+
 ## What it costs
 
 Single runs of debug builds on three cores of a very busy machine, after a gap of 20,000 messages in a room that is then quiet.
@@ -49,3 +54,5 @@ Single runs cannot tell the first and the last row from noise. The third and fou
 - A row that moves after its notice changes a count without waking a sync.
 - A losing change whose winner the client has already is left out of a timeline, and is in its gap only if it comes first.
 - A fetched message with a slow clock, from beside a join through a plain resident, is taken for history.
+- A restart forgets a reading, so the rest of its gap may be sought from the far end. A closed room's witness is asked ten times a second during the fill. Neither was played.
+- The simulator does not assert that each event comes in a timeline or a gap, and does not compare the counts with a count from scratch.

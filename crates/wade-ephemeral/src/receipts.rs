@@ -6,7 +6,10 @@ mod reserve;
 mod threads;
 mod unconfirmed;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap, hash_map::Entry},
+    time::Duration,
+};
 
 use ruma::{
     EventId, ID_MAX_BYTES, MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedServerName, OwnedUserId,
@@ -18,7 +21,7 @@ use serde_json::value::RawValue;
 use wade_edus::EduHandlers;
 use wade_graph::{Lookup, Slot};
 use wade_http::{MatrixError, Result, each_field};
-use wade_rooms::{LogIndex, Room, View};
+use wade_rooms::{HistoryIndex, Room, View};
 use wade_store::{Batch, Store, StreamPosition, receipts::Receipt};
 
 use self::{
@@ -252,6 +255,8 @@ fn parse(origin: &ServerName, user: &str, json: &str) -> Option<Claimed> {
 /// Also counts the users whom a partial state omits, and gives the others' back.
 fn checked(view: &View, claimed: Vec<Claimed>) -> wade_rooms::Result<(Batch, usize, Vec<Claimed>)> {
     let (mut batch, mut omitted, mut outsiders) = (Batch::default(), 0, Vec::new());
+    // Most are for the same few events.
+    let mut places = HashMap::new();
     for (user_id, event_id, data) in claimed {
         let Ok(thread) = thread_name(&data.thread) else { continue };
         if !is_remote_member(view, &user_id)? {
@@ -277,7 +282,13 @@ fn checked(view: &View, claimed: Vec<Claimed>) -> wade_rooms::Result<(Batch, usi
             is_private: false,
             thread,
             log_index: match read.filter(|_| is_known) {
-                Some(id) => log_index(view, &id)?.flatten(),
+                Some(id) => match places.entry(id) {
+                    Entry::Occupied(known) => *known.get(),
+                    Entry::Vacant(new) => {
+                        let place = view.place_for_a_receipt(new.key())?;
+                        *new.insert(place.map(HistoryIndex::last_row_passed))
+                    }
+                },
                 None => None,
             },
             event_id,
@@ -297,10 +308,4 @@ fn thread_name(thread: &ReceiptThread) -> Result<Option<String>> {
         }
         _ => Err(MatrixError::invalid_param("`thread_id` must be `main` or an event ID")),
     }
-}
-
-/// `None` if the room lacks the event, and `Some(None)` if it has it outside the log.
-fn log_index(view: &View, id: &EventId) -> wade_rooms::Result<Option<Option<LogIndex>>> {
-    let meta = view.find(id)?.map(|event| view.meta(event.index)).transpose()?;
-    Ok(meta.map(|meta| meta.log_index.or(meta.shown_early)))
 }

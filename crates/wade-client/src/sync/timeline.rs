@@ -113,14 +113,19 @@ impl Timeline {
         Ok(timeline)
     }
 
-    /// Puts each of the `late` messages in its place, unless that is before the start.
+    /// Puts each of the `late` messages, which are in order, in its place, unless that is before the start.
     fn insert(&mut self, mut late: Vec<(HistoryIndex, LogEntry)>) {
         late.retain(|(at, _)| *at >= HistoryIndex::of(self.start));
-        if !late.is_empty() {
-            late.extend(self.entries.drain(..).map(|it| (HistoryIndex::of(it.log_index), it)));
-            late.sort_by_key(|(at, _)| *at);
-            self.entries.extend(late.into_iter().map(|(_, entry)| entry));
+        // The entries must keep their order, in which a loser may have gone before its winner.
+        let mut rest = std::mem::take(&mut self.entries);
+        for (at, message) in late.into_iter().rev() {
+            while let Some(later) = rest.pop_if(|it| HistoryIndex::of(it.log_index) > at) {
+                self.entries.push(later);
+            }
+            self.entries.push(message);
         }
+        rest.extend(self.entries.drain(..).rev());
+        self.entries = rest;
     }
 
     pub(super) fn has(&self, event: EventIndex) -> bool {

@@ -44,7 +44,7 @@ pub(crate) fn ephemeral<'s>(sync: &'s Value, room: &str, event_type: &str) -> &'
     content(&sync["rooms"]["join"][room]["ephemeral"], event_type)
 }
 
-async fn send_edu(from: &Puppet, to: &Server, edu_type: &str, content: Value) {
+pub(crate) async fn send_edu(from: &Puppet, to: &Server, edu_type: &str, content: Value) {
     offer_edu(from, to, edu_type, &content).await.ok();
 }
 

@@ -11,6 +11,7 @@ use wade_graph::Verified;
 use super::{follower::Follower, sliding::Slider};
 use crate::{
     appservices::bridge::{self, Bridge},
+    ephemeral::{ephemeral, send_edu},
     harness::{Puppet, Server, User, World, escape, eventually, texts},
     joining::{Pen, pdu, promote, public_room, push},
     push::unread,
@@ -22,7 +23,7 @@ struct Scene {
     hub: Server,
     bridge: Bridge,
     sams_server: Puppet,
-    _other: Puppet,
+    other: Puppet,
     room: String,
     ada: User,
     late: [Verified; 2],
@@ -64,7 +65,7 @@ impl Scene {
             hub,
             bridge,
             sams_server,
-            _other: other,
+            other,
             room,
             ada,
             late: [one, two],
@@ -348,6 +349,26 @@ async fn a_late_mention_is_unread_until_a_receipt_is_sent_after_it_has_come() {
     assert_eq!(unread(ada, room).await, [0, 0]);
 }
 
+#[tokio::test]
+async fn another_servers_receipt_goes_on_from_a_late_message_and_never_back_to_it() {
+    let scene = Scene::new().await;
+    let Scene { hub, other, room, ada, late, .. } = &scene;
+    let newest = ada.say(room, "Five").await;
+    scene.deliver(0).await;
+    scene.deliver(1).await;
+    let is_whole =
+        async || (ada.history(room).await[3..] == ["Three", "Four", "Five"]).then_some(());
+    eventually("both are in their places", is_whole).await;
+
+    for event in [late[0].id().as_str(), &newest, late[1].id().as_str()] {
+        let read = json!({ other.user(): { "event_ids": [event], "data": { "ts": 1 } } });
+        send_edu(other, hub, "m.receipt", json!({ room: { "m.read": read } })).await;
+    }
+
+    let expected = json!({ newest: { "m.read": { other.user(): { "ts": 1 } } } });
+    assert_eq!(*ephemeral(&ada.sync(None).await, room, "m.receipt"), expected);
+}
+
 /// It has no token at which to stop, so it stops at a page of which it knows every event.
 #[tokio::test]
 async fn the_first_page_of_a_sliding_clients_gap_reaches_the_late_messages() {
@@ -451,4 +472,25 @@ async fn a_late_message_does_not_put_the_devices_own_event_into_a_gap() {
     let timeline = &answer["rooms"]["join"][room]["timeline"];
     assert_eq!(texts(&timeline["events"], "/content/body"), ["Go", "One", "Three", "Four"]);
     assert_eq!(scene.between("b", timeline["prev_batch"].as_str().unwrap(), before).await, [""; 0]);
+}
+
+#[tokio::test]
+async fn a_late_message_among_the_devices_own_leaves_a_loser_before_its_winner() {
+    let scene = Scene::new().await;
+    let Scene { hub, other, room, ada, before, .. } = &scene;
+    let levels = promote(ada, room, other.user().as_str()).await;
+    let rival = Pen::forging(&other.identity, other.user().as_str(), ada, room).await;
+    let rival = rival.at_depth(1003).dated(MilliSecondsSinceUnixEpoch::now());
+    let loser = rival.event("m.room.topic", Some(""), json!({ "topic": "Lost" }), &levels);
+    // The later date wins.
+    sleep(Duration::from_millis(2)).await;
+    ada.set_topic(room, "Won").await;
+    push(other, hub, &[pdu(&loser)]).await.ok();
+    scene.deliver(0).await;
+
+    let answer = ada.get(&format!("/sync?since={before}")).await.ok();
+
+    let timeline = &answer["rooms"]["join"][room]["timeline"]["events"];
+    assert_eq!(texts(timeline, "/content/body"), ["Go", "One", "Three", "Four"]);
+    assert_eq!(texts(timeline, "/content/topic"), ["Lost", "Won"]);
 }
