@@ -11,4 +11,5 @@ The witnesses get them at once, since one that is cut off from the resident lear
 
 **The tests.** `only_witnesses_are_sent_a_message_while_a_second_list_is_awaited` and `no_witnesses_list_adds_a_reader_to_a_private_room`.
 
-**The cost.** A closed room's first message reaches the other servers a round trip later, or 2 s if a witness is dead. A server that a private room's resident has not heard of gets it at full state.
+**The cost.** A closed room's first message reaches the other servers a round trip later, or 2 s if a witness is dead. With round trips of 250 ms and a paused moderator, a tester measured 3.5 to 3.9 s from the request to join, against 0.9 s before.
+Counting the 2 s from that request would leave no time for an answer on such a link. A server that a private room's resident has not heard of gets it at full state.

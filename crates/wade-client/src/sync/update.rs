@@ -59,7 +59,8 @@ impl RoomUpdate {
         {
             return Ok(None);
         }
-        let preview = || outside::preview(source, user, now.position);
+        // A hold that began with the invite stands at a mark which lacks that.
+        let preview = || outside::preview(source, user, now.position.max(record.position));
         Ok(Some(match (record.membership, source) {
             (Membership::Invite, _) => Self::Invited(preview()?),
             (Membership::Knock, _) => Self::Knocked(preview()?),

@@ -356,6 +356,22 @@ async fn a_sync_and_a_pusher_give_all_that_a_false_ban_has_kept_back() {
     bob.say(room, "Back again").await;
 }
 
+#[tokio::test]
+async fn an_invite_is_shown_whole_though_a_ban_of_its_target_is_pending() {
+    let scene = Scene::new(Known::Pending).await;
+    let Scene { room, carol, home, open, .. } = &scene;
+    let (guest, pen) = (home.user("guest").await, scene.dans_pen().await.at_depth(30));
+    let (ban, lost) = (json!({ "membership": "ban" }), pen.message("Lost", open));
+    scene
+        .dan_pushes(home, &pen.event("m.room.member", Some(&guest.id), ban, lost.id().as_str()))
+        .await;
+
+    carol.act(room, "invite", &guest).await.ok();
+
+    let shown = guest.sync(None).await["rooms"]["invite"][room].to_string();
+    assert!(shown.contains(r#""membership":"invite""#), "{shown}");
+}
+
 /// Carol and Eve each read a message while a ban of Eve is pending, which then proves false.
 async fn receipts_cross_a_false_ban() -> Scene {
     let scene = Scene::new(Known::Pending).await;
