@@ -47,6 +47,6 @@ Each change to the server deals them anew, so these are from several builds.
 
 | seed | what happened | outcome |
 |---|---|---|
-| 64, 87, 89, 284 | A member lacks a message behind a lost parent, as above. | open |
+| 64, 87, 89, 284, 294 | A member lacks a message behind a lost parent, as above. | open |
 | 196 | A latecomer lacked a dead server's leave, which a witness's state had lacked. | It passes since [that witness is asked for the event](bugs/an-honest-witness-struck-a-dead-servers-join.md). |
 | 219 | A moderator's redaction of a join crossed their kick, and every member voided it. A latecomer got both in its first screen, and applied it. The room had many heads, so we infer that some of the kick's ancestors were unfetched, and it could not tell that the two had crossed. | open, as `UnevenRedaction` |

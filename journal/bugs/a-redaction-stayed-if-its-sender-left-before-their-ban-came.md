@@ -28,3 +28,10 @@ One that a removal has hidden comes back as soon as that is no longer so.
 **The test.** `servers_agree_on_a_topics_redaction_whatever_befell_its_sender_on_both_sides_of_a_partition` plays all forty, on a server of each side and on a newcomer. It failed on the same five.
 
 **The cost.** A change of a member's line walks it twice for each of their hidden redactions of state.
+
+## A stay that counted only after it had ended
+
+**Found by** the simulator, in seed 219 at `e15884bf`.
+
+One server got a redaction of state while its sender's join did not count there, and soft-failed it. The join came to count together with the sender's leave. In a closed room nothing of a user who has left comes back, so that server alone kept the content.
+Such a redaction now comes into force once the join that it cites is in the line of its sender's present member event. The test is `a_topics_redaction_comes_into_force_once_the_stay_that_it_was_sent_in_counts`.

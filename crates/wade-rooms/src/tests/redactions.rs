@@ -183,6 +183,39 @@ fn servers_agree_on_a_topics_redaction_whatever_befell_its_sender_on_both_sides_
     assert_eq!(split, []);
 }
 
+/// Her join has lost when the redaction comes, since its inviter was kicked. She has left again when that kick loses.
+#[test]
+fn a_topics_redaction_comes_into_force_once_the_stay_that_it_was_sent_in_counts() {
+    let (mut model, cy) = (room(), "@cy:south");
+    for user in [BOB, cy, "@bea:rogue"] {
+        model.add(member(user, user, "join"));
+    }
+    model.add(model.levels(FOUNDER, json!({MALLORY: 50, cy: 75})));
+    model.add(member(MALLORY, MALLORY, "leave"));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let start = model.order.len();
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    let fork = [model.add(topic(FOUNDER, "Lathes"))];
+    follow(&mut server, &model, start);
+    let kick = model.sign_after(member(cy, BOB, "leave"), &fork, &[]);
+    let start = model.order.len();
+    model.add(member(BOB, MALLORY, "invite"));
+    model.add(member(MALLORY, MALLORY, "join"));
+    redact(&mut model, MALLORY, &fork[0]);
+    let leave = [model.add(member(MALLORY, MALLORY, "leave"))];
+    let kick = model.adopt(kick);
+    server.push(&model, &kick);
+    follow(&mut server, &model, start);
+    assert!(!is_redacted(&server, &fork[0]));
+
+    let demotion = model.add_after(model.levels(FOUNDER, json!({MALLORY: 50})), &leave, &[]);
+    server.push(&model, &demotion);
+
+    assert!(model.current().values().any(|id| *id == leave[0]));
+    assert!(is_redacted(&server, &fork[0]));
+}
+
 #[test]
 fn a_topics_redaction_is_void_however_long_the_branch_of_the_ban_that_it_crossed() {
     for length in [1000, 1100, 2500] {

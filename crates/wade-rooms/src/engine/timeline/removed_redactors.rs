@@ -44,7 +44,7 @@ impl Timeline<'_> {
         self.withdraw_if_crossed(own)
     }
 
-    /// The removal that had it hidden may have lost, also to a later exit.
+    /// The removal that had it hidden may have lost, also to a later exit. Or its sender's join has come to count.
     fn reinstate_if_no_longer_crossed(&mut self, index: EventIndex) -> Result<()> {
         let row = self.base.row_of(index)?.filter(|row| is_live(row.log_index));
         let Some((row, then)) = row.and_then(|row| Some((row, row.state.full()?.state()))) else {
@@ -53,7 +53,8 @@ impl Timeline<'_> {
         let Some(event) = self.judge().hidden_message(row.log_index)? else { return Ok(()) };
         let current = self.present.current.state();
         if self.base.state_redacted_by(&event)?.is_none()
-            || !self.crosses_a_removal_in(then, &event)?
+            || !(self.crosses_a_removal_in(then, &event)?
+                || !self.has_the_stay_of(&event, then)? && self.has_the_stay_of(&event, current)?)
             || !self.judge().would_pass_if_joined(&event, current)?
         {
             return Ok(());
@@ -70,7 +71,18 @@ impl Timeline<'_> {
         Ok(())
     }
 
-    /// The same for every user.
+    /// Whether the member event that `event` cites is in the line of its sender's in `state`.
+    fn has_the_stay_of(&self, event: &Event, state: State) -> Result<bool> {
+        let slot = Slot::member(event.sender());
+        let cited =
+            AuthEvents::load(&self.base.buffer, &event.auth)?.in_slot(slot).map(|it| it.index);
+        let Some((cited, member)) = cited.zip(state.event(&self.base.buffer, slot)?) else {
+            return Ok(false);
+        };
+        Ok(self.base.follow_back(member, cited)? == cited)
+    }
+
+    /// [`Self::withdraw_redactions_crossed_by`] for every user.
     pub(crate) fn withdraw_crossed_redactions(&mut self) -> Result<()> {
         self.list_state_redactions()?;
         self.withdraw_if_crossed(
