@@ -13,7 +13,7 @@ pub(super) struct StateUpdate {
     pub events: Vec<EventIndex>,
     /// The types and state keys that the client may have, and the room no longer does.
     pub removed: Vec<(String, String)>,
-    /// The last event in each of those that the client has asked for.
+    /// The last event in each of those. A client of sliding sync may have had any, whatever it asks for now.
     pub emptied: Vec<EventIndex>,
 }
 
@@ -360,17 +360,13 @@ impl<'w> Plan<'w> {
         };
         let removed = self.removed.values().map(key).collect::<Result<_>>()?;
         let required = self.window.ask.required_state.as_ref();
-        let wanted = |all: Vec<(Slot, EventIndex)>| -> Result<_> {
-            let mut events = Vec::new();
-            for (slot, event) in all {
-                if required.map_or(Ok(true), |required| required.wants(self.view, slot, event))? {
-                    events.push(event);
-                }
+        let mut events = Vec::new();
+        for (slot, event) in self.events {
+            if required.map_or(Ok(true), |required| required.wants(self.view, slot, event))? {
+                events.push(event);
             }
-            Ok(events)
-        };
-        let emptied = wanted(Vec::from_iter(self.removed))?;
-        Ok(StateUpdate { events: wanted(self.events)?, removed, emptied })
+        }
+        Ok(StateUpdate { events, removed, emptied: self.removed.into_values().collect() })
     }
 }
 

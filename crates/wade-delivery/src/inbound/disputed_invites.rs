@@ -27,7 +27,7 @@ use wade_net::Transport;
 use wade_resync::peer_client::TEMPLATE_LIMITS;
 use wade_rooms::{Result, Rooms};
 use wade_store::{Batch, Store, StreamPosition};
-use wade_tasks::{Backoff, spawn_service, spawn_worker};
+use wade_tasks::{Backoff, Turns, spawn_service, spawn_worker};
 
 use self::doubts::Outcome;
 use crate::outside::{follows, invite_or_knock, outside_event, parse_as};
@@ -57,6 +57,8 @@ pub(super) struct DisputedInvites {
     transport: Transport,
     /// Charged to the inviter's server.
     inquiries: Arc<RateLimiter<OwnedServerName>>,
+    /// A server is asked about one invite at a time, unless it has put that in doubt.
+    unprompted: Arc<Turns<OwnedServerName>>,
     /// Wakes each invite's task.
     tasks: Arc<Mutex<HashMap<OwnedEventId, watch::Sender<()>>>>,
 }
@@ -69,7 +71,9 @@ impl DisputedInvites {
     ) -> wade_store::Result<Self> {
         let noted = store.read(Store::disputed_invites).await?;
         let inquiries = RateLimiter::new(strangers::INVITE_INQUIRIES, RateLimits::Enforced).into();
-        let invites = Self { store, rooms, transport, inquiries, tasks: Arc::default() };
+        let unprompted = Turns::new(1).into();
+        let invites =
+            Self { store, rooms, transport, inquiries, unprompted, tasks: Arc::default() };
         noted.into_iter().for_each(|(user, room, invite)| invites.attend(user, room, invite));
         spawn_service("open invites", invites.clone().attend_to_all());
         Ok(invites)

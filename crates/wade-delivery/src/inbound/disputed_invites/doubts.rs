@@ -132,7 +132,9 @@ impl DisputedInvites {
         let Some(first) = servers.next() else { return Ok(Vec::new()) };
         let mut others = Vec::from_iter(servers.take(MOST_ASKED));
 
+        let turn = if is_doubted { None } else { Some(self.unprompted.take(first.clone()).await) };
         let first = self.ask(&first, room, user).await;
+        drop(turn);
         if first.is_informed() {
             // They can stand in for it later only if they are seen to have the invite while that stands.
             let is_new = (UNPROMPTED..SPREAD).contains(&pause) && first.cites(invite.id());

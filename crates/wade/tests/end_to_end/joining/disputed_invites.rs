@@ -1,5 +1,7 @@
 //! An invite ends though its own server sends no event that ends it.
 
+use std::collections::HashSet;
+
 use super::{has_membership, public_room};
 use crate::harness::{Speaks, World, eventually};
 
@@ -95,4 +97,35 @@ async fn the_refusal_of_a_server_with_partial_state_ends_no_invite() {
     assert!(is_invited().await);
     hubs_gate.release();
     eventually("the invite has ended", async || (!is_invited().await).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_server_is_asked_about_its_open_invites_one_at_a_time() {
+    const INVITES: usize = 20;
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
+    let (ada, bob) = tokio::join!(hub.user("ada"), home.user("bob"));
+    gate.hold("/make_leave/");
+    let mut rooms = Vec::new();
+    for _ in 0..INVITES {
+        rooms.push(ada.create_public_room().await);
+    }
+    for room in &rooms {
+        ada.act(room, "invite", &bob).await.ok();
+    }
+    let asked = || {
+        HashSet::<_>::from_iter(
+            gate.requests().into_iter().filter(|it| it.contains("/make_leave/")),
+        )
+        .len()
+    };
+
+    gate.is_asked("/make_leave/").await;
+    // The second question waits until the first has been given up.
+    eventually("a second invite is asked about", async || (asked() > 1).then_some(())).await;
+    bob.join(&ada.create_public_room().await, hub.name()).await;
+
+    assert!(gate.waiting().len() <= 2, "{:?}", gate.waiting());
+    gate.release();
+    eventually("each has been asked about", async || (asked() == INVITES).then_some(())).await;
 }

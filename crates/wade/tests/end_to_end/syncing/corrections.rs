@@ -343,6 +343,29 @@ async fn what_a_banned_user_slipped_into_a_partial_state_is_withdrawn() {
 }
 
 #[tokio::test]
+async fn a_sliding_client_is_told_that_state_is_gone_though_it_no_longer_asks_for_that() {
+    let Scene { world, hub, gate, newcomer, room, ada, bob, .. } = Scene::new(600).await;
+    let rogue = Moderator::appoint(&world, &hub, &ada, &room).await;
+    ada.post(&format!("/rooms/{room}/ban"), json!({ "user_id": rogue.puppet.user() })).await.ok();
+    ada.say(&room, "Good riddance").await;
+    bob.join(&room, hub.name()).await;
+    let parent = bob.say(&room, "Hello").await;
+    let topic = rogue.set(&newcomer, "m.room.topic", json!({ "topic": "Spam" }), &parent).await;
+    until_held(&bob, &room, &topic).await;
+    let mut slider = Slider::new(&bob, 1);
+    let state = &slider.now().await["rooms"][&room]["required_state"];
+    assert!(texts(state, "/event_id").contains(&topic), "{state}");
+
+    slider.body["lists"]["all"]["required_state"] = json!([["m.room.name", ""]]);
+    gate.release();
+    bob.state(&room).await;
+
+    let state = &slider.now().await["rooms"][&room]["required_state"];
+    let is_emptied = |it: &Value| it["type"] == "m.room.topic" && it["content"] == json!({});
+    assert!(state.as_array().into_iter().flatten().any(is_emptied), "{state}");
+}
+
+#[tokio::test]
 async fn a_sliding_sync_is_told_of_a_withdrawal_though_a_restart_has_come_between() {
     assert!(is_slid_one_redaction(0, true).await);
 }
