@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 use wade_graph::Membership;
 
+pub(crate) const RECEIVED: &str = "received";
 const ALL_PASSWORDS: &str = "all passwords";
 
 /// Stands for a secret, or for an address that its owner may want forgotten.
@@ -129,7 +130,7 @@ impl Entry {
             }
             // The graph may bring an exit after the invite that follows it.
             Self::Membership(.., None) => return None,
-            Self::Received(..) => return None,
+            Self::Received(user, device, ..) => format!("{RECEIVED} {user} {device}"),
             Self::Peer(room, peer) => format!("peer {room} {peer}"),
             Self::NewSlot(room, kind, key) => format!("slot {room} {kind:?} {key}"),
             Self::RoomPurged(room) | Self::PurgeUndone(room) => format!("purge {room}"),

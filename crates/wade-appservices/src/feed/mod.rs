@@ -143,6 +143,10 @@ impl Feed {
         self.send_all(saved.unacknowledged).await?;
 
         let [mut saved_at, mut retried_at, mut short_round_due] = [Instant::now(); 3];
+        let copy = |store: &Store| Result::<_>::Ok(store.copy_notes_of_bridged_events());
+        if let Err(error) = self.store.read(copy).await? {
+            tracing::warn!("a restore could send bridges events again: {error}");
+        }
         let taken = self.store.read(Store::bridged_in_lost_time).await?;
         let mut reader = Reader::new(
             self.appservice.clone(),

@@ -67,10 +67,10 @@ pub(crate) fn append(file: &Path, lines: &[impl Serialize]) -> io::Result<File> 
 pub(crate) fn compact(file: &Path) -> io::Result<u64> {
     let (mut lines, mut seen) = (in_order(read(file)?), HashSet::new());
     lines.reverse();
-    let (count, mut devices) = (lines.len(), HashSet::new());
-    lines.retain(|(_, it)| match it {
-        Entry::Received(user, device, ..) => devices.insert((user.clone(), device.clone())),
-        _ => seen.insert(it.subject()) || !matches!(it, Entry::Refreshed(..) | Entry::Outside(..)),
+    let count = lines.len();
+    lines.retain(|(_, it)| {
+        seen.insert(it.subject())
+            || !matches!(it, Entry::Refreshed(..) | Entry::Received(..) | Entry::Outside(..))
     });
     if lines.len() == count {
         return Ok(fs::metadata(file)?.len());

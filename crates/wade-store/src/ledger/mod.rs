@@ -44,6 +44,10 @@ pub(crate) type Names = HashMap<OwnedUserId, Vec<Digest>>;
 pub(crate) struct Ledger {
     pub(crate) folder: PathBuf,
     pub(crate) file: PathBuf,
+    /// Whether another process may take over, and so needs even the least entries in the database.
+    pub(crate) has_successors: bool,
+    /// Where it was last kept, until it has been given what bridges have taken since.
+    pub(crate) lacks_bridged_since: Mutex<Option<StreamPosition>>,
     last_number: Mutex<u64>,
     /// The size at which the file is next compacted. It is locked while the file is written.
     size_limit: Mutex<u64>,
@@ -62,6 +66,8 @@ impl Ledger {
         Self {
             folder,
             file,
+            has_successors: false,
+            lacks_bridged_since: Mutex::default(),
             last_number: last_number.into(),
             size_limit: size.next_power_of_two().max(SMALLEST_TO_COMPACT).into(),
             behind_since: Mutex::default(),
@@ -81,7 +87,8 @@ impl Ledger {
             }
             lines.push((next_number(&mut self.last_number.lock()), entry));
         }
-        lines.iter().for_each(|line| batch.keep_copy_of(line));
+        let is_kept = |(_, it): &&Line| self.has_successors || !matches!(it, Entry::Received(..));
+        lines.iter().filter(is_kept).for_each(|line| batch.keep_copy_of(line));
         lines
     }
 

@@ -7,10 +7,12 @@ use std::{collections::HashSet, fs, io, path::PathBuf};
 
 use sha2::{Digest as _, Sha256};
 
-use crate::{Moment, Result, Store, StreamPosition, ledger::file};
+use crate::{Batch, Moment, Result, Store, StreamPosition, ledger::file, value::params};
 
 /// Some 200,000 transactions.
 const FILE_BYTES: u64 = 16 << 20;
+/// A transaction takes three commits at least, so the database keeps no more than a file.
+const COMMITS_KEPT: u64 = 600_000;
 
 /// A run, a position in it, and the events that were taken by then.
 type Line = (u64, u64, Vec<BridgedEvent>);
@@ -29,10 +31,34 @@ impl BridgedEvent {
 impl Store {
     /// For events whose transaction was saved, and has now been acknowledged. This blocks.
     pub fn note_as_bridged(&self, events: Vec<BridgedEvent>) -> io::Result<()> {
-        let Some([newer, older]) = self.files_of_bridged_events() else { return Ok(()) };
         let Moment { position, run } = self.moment(self.position());
         let line: Line = (run, position.0, events);
-        match file::append(&newer, &[line])?.metadata()?.len() < FILE_BYTES {
+        if self.committer.ledger.get().is_some_and(|it| it.has_successors) {
+            let mut batch = Batch::default();
+            let sql = "INSERT INTO bridged_events VALUES (?1, ?2)";
+            batch.push_at_position(sql, params![serde_json::to_string(&line)?]);
+            let oldest = position.0.saturating_sub(COMMITS_KEPT);
+            batch.push("DELETE FROM bridged_events WHERE position < ?1", params![oldest]);
+            self.commit_blocking(batch).map_err(io::Error::other)?;
+        }
+        self.append_bridged(&[line])
+    }
+
+    /// Gives the ledger what was noted while other processes were active. This blocks.
+    pub fn copy_notes_of_bridged_events(&self) -> io::Result<()> {
+        let ledger = self.committer.ledger.get();
+        let Some(since) = ledger.and_then(|it| it.lacks_bridged_since.lock().take()) else {
+            return Ok(());
+        };
+        let sql = "SELECT line FROM bridged_events WHERE position > ?1";
+        let lines: Vec<String> = self.values(sql, params![since]).map_err(io::Error::other)?;
+        self.append_bridged(&Vec::from_iter(lines.iter().flat_map(|it| serde_json::from_str(it))))
+    }
+
+    fn append_bridged(&self, lines: &[Line]) -> io::Result<()> {
+        let files = self.files_of_bridged_events().filter(|_| !lines.is_empty());
+        let Some([newer, older]) = files else { return Ok(()) };
+        match file::append(&newer, lines)?.metadata()?.len() < FILE_BYTES {
             true => Ok(()),
             false => fs::rename(newer, older),
         }

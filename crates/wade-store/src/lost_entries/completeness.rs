@@ -3,7 +3,10 @@
 use std::{collections::HashSet, path::PathBuf};
 
 use super::redo::Latest;
-use crate::{Result, Store, ledger_entry::Entry};
+use crate::{
+    Result, Store,
+    ledger_entry::{Entry, RECEIVED},
+};
 
 /// What an earlier restore has done after this copy was made, and the ledger has noted.
 #[derive(Default)]
@@ -21,7 +24,10 @@ impl Store {
         let (noted, numbers) =
             (Latest::among(&lines), HashSet::<_>::from_iter(lines.iter().map(|it| it.0)));
         let is_noted = |(subject, number): (&String, &u64)| {
-            numbers.contains(number) || noted.0.get(subject).is_some_and(|it| it > number)
+            // Acknowledgements are not synced, so a power cut may take some from a ledger.
+            subject.starts_with(RECEIVED)
+                || numbers.contains(number)
+                || noted.0.get(subject).is_some_and(|it| it > number)
         };
         Ok(self.latest_stored()?.0.iter().all(is_noted))
     }

@@ -66,7 +66,9 @@ impl Store {
         if let Err(error) = self.note_runs_in(&folder) {
             tracing::warn!("a restore could repeat to-device messages: {error}");
         }
-        let ledger = Ledger::new(folder, file, size, last_number);
+        let mut ledger = Ledger::new(folder, file, size, last_number);
+        ledger.has_successors = self.is_remote();
+        ledger.lacks_bridged_since = self.is_remote().then_some(StreamPosition(since)).into();
         // A takeover must not wait for the disk, but a restore may.
         let syncs = missed.iter().any(|(_, it)| matches!(it, Entry::AllSessionsEnded));
         if let Err(error) = ledger.write(&missed, syncs) {

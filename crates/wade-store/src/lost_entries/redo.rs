@@ -290,7 +290,7 @@ impl Redo<'_> {
             Entry::DelayedEventSent(id, event, time) => {
                 if EventHash::of(event).is_some_and(|it| store.is_redaction_owed(it)) {
                     let why = "The server was restored from a backup. This was sent and redacted";
-                    let outcome = json!({ "error": { "errcode": "M_UNKNOWN", "error": why } });
+                    let outcome = json!({ "error": { "errcode": "M_UNKNOWN", "error": why }, "finalised_ts": time });
                     finalise(batch, id, &outcome.to_string(), *time);
                     batch.empty_delayed_event(id);
                 }

@@ -84,7 +84,9 @@ impl Store {
         for room in self.values("SELECT room FROM rooms WHERE room_id = ?1", params![id])? {
             let log_end = |at| Result::Ok(self.mark(room, at)?.map(|(_, mark)| mark.log_end));
             let [then, now]: [Result<_>; 2] = [parted, served].map(log_end);
-            unchanged.extend((then? == now?).then_some(room));
+            // One without a mark has been imported since.
+            let (then, now) = (then?, now?);
+            unchanged.extend((now.is_some() && then == now).then_some(room));
         }
         Ok(unchanged)
     }

@@ -108,6 +108,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("postponed_to_device.sql"),
     include_str!("reported_edits.sql"),
     include_str!("pending_restore.sql"),
+    include_str!("bridged_events.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

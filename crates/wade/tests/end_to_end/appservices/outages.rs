@@ -4,10 +4,10 @@ use std::{fs, time::Duration};
 
 use serde_json::{Value, json};
 
-use super::{Scene, acting_as};
+use super::{Bridge, Scene, acting_as};
 use crate::{
     disks::{copy_disk, keep_only_the_key, put_data_back},
-    harness::{Puppet, escape, eventually},
+    harness::{Puppet, Server, World, escape, eventually},
     joining::{Pen, pdu, push},
     retention::forgets,
 };
@@ -311,4 +311,45 @@ async fn after_an_empty_disk_it_registers_only_the_names_that_are_reserved_for_i
     scene.ghost("irc_gus").await;
     let wish = json!({ "type": super::bridge::LOGIN_TYPE, "username": "ada" });
     scene.bot.post("/register", wish).await.refused(403, "M_FORBIDDEN");
+}
+
+#[tokio::test]
+async fn a_restore_after_a_takeover_repeats_nothing_that_a_bridge_or_a_device_had_before_it() {
+    let world = World::on_postgres();
+    let mut first = Server::new(&world);
+    let bridge = Bridge::start(first.client()).await;
+    let file = bridge.register(&world, "");
+    let rooms = "namespaces:\n  rooms: [{ regex: '.*', exclusive: false }]";
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("namespaces:", rooms)).unwrap();
+    first.set("appservices.registrations", [file]).start().await;
+    let peer = world.wade().await;
+    let (ada, bob) = tokio::join!(first.user("ada"), peer.user("bob"));
+    let room = ada.create_public_room().await;
+    bob.join(&room, first.name()).await;
+    bridge.receives_event(&bob.say(&room, "Before").await).await;
+    let message = json!({ "messages": { &ada.id: { "*": {} } } });
+    ada.put("/sendToDevice/org.example/1", message).await.ok();
+    let (cluster, url) = first.postgres().map(|(it, url)| (it, url.to_owned())).unwrap();
+    let dump = cluster.dump(&url).unwrap();
+    ada.get(&format!("/sync?since={}", ada.token_now().await)).await.ok();
+    bridge.receives_event(&bob.say(&room, "Had").await).await;
+    // It is sent only once the last transaction has been acknowledged.
+    bridge.receives_event(&bob.send(&room, "org.example.next", json!({})).await).await;
+    first.stop().await;
+    // A process with another folder and ledger, at the same address.
+    let mut second = first;
+    second.lose_ledger();
+    fs::remove_dir_all(second.data_dir()).unwrap();
+    second.start().await;
+    bridge.receives_event(&bob.send(&room, "org.example.later", json!({})).await).await;
+    second.stop().await;
+
+    cluster.sql(&url, &dump).unwrap();
+    assert!(second.command("restored").output().unwrap().status.success());
+    second.start().await;
+
+    bridge.receives_event(&bob.say(&room, "After").await).await;
+    assert_eq!(bridge.messages(), ["Before", "Had", "After"]);
+    let sync = second.client().with_token(&ada.token).get("/sync").await.ok();
+    assert!(sync["to_device"]["events"][0].is_null(), "{sync}");
 }
