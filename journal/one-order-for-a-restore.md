@@ -27,6 +27,9 @@ The commands still tell the rooms to catch up, and discard the one-time keys. No
 The last has a gap. A newer backup with no entry of its own looks like the one on which the ledger began. The precautions close it, since one entry ends every earlier session of whichever copy.
 With `--keep-sessions` there is no such entry, and the operator has said that nothing happened.
 
+A ledger from the same snapshot as the database passes every one of these tests. It is the same bytes as that of a server which has lost nothing, and `wade restored` is run on those too:
+to open closed rooms, or just in case. Counting it as none would now remove all their passwords. So that is still a known issue, and the command says what to do.
+
 ## A command is a run too
 
 Two rules ask whether a server has gone on without an entry: a lost purge takes no room that was used since, and an undone deactivation takes no data that may be newer.

@@ -7,6 +7,7 @@ use crate::{Batch, Result, Store, StreamPosition, ledger::Line, value::params};
 /// Every pending restore has this row. Its name is from when that was all that it stood for.
 const IS_PENDING: &str = "close registration";
 const END_SESSIONS: &str = "end sessions";
+const END_PASSWORDS: &str = "end passwords";
 const RESET_PASSWORDS: &str = "reset passwords";
 const UNDO_REMOVALS: &str = "undo removals";
 const HAS_BACKUP: &str = "has backup";
@@ -27,6 +28,7 @@ pub struct PendingRestore {
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Credentials {
     #[default]
+    EndAllWithoutLedger,
     EndSessionsWithoutLedger,
     Keep,
     Reset,
@@ -36,9 +38,10 @@ impl Store {
     pub fn pending_restore(&self) -> Result<Option<PendingRestore>> {
         let names: Vec<String> = self.values("SELECT name FROM precautions", params![])?;
         let has = |name| names.iter().any(|it| it == name);
-        let credentials = match (has(RESET_PASSWORDS), has(END_SESSIONS)) {
-            (true, _) => Credentials::Reset,
-            (_, true) => Credentials::EndSessionsWithoutLedger,
+        let credentials = match (has(RESET_PASSWORDS), has(END_PASSWORDS), has(END_SESSIONS)) {
+            (true, ..) => Credentials::Reset,
+            (_, true, _) => Credentials::EndAllWithoutLedger,
+            (.., true) => Credentials::EndSessionsWithoutLedger,
             _ => Credentials::Keep,
         };
         Ok(has(IS_PENDING).then(|| PendingRestore {
@@ -58,6 +61,7 @@ impl Store {
         for (name, is_set) in [
             (IS_PENDING, pending.is_some()),
             (END_SESSIONS, is(|it| it.credentials == Credentials::EndSessionsWithoutLedger)),
+            (END_PASSWORDS, is(|it| it.credentials == Credentials::EndAllWithoutLedger)),
             (RESET_PASSWORDS, is(|it| it.credentials == Credentials::Reset)),
             (UNDO_REMOVALS, is(|it| it.undoes_removals)),
             (HAS_BACKUP, is(|it| it.has_backup)),

@@ -5,7 +5,7 @@
 use std::{
     fs::DirBuilder,
     os::unix::fs::DirBuilderExt,
-    path::{self, PathBuf},
+    path::{self, Path, PathBuf},
 };
 
 use rustix::fs::{Access, access};
@@ -15,8 +15,8 @@ use crate::data_dir::DataDir;
 const NAME: &str = "ledger";
 
 /// The second is for a server that cannot write beside its data folder.
-pub(crate) fn places(data: &DataDir) -> [PathBuf; 2] {
-    let data = path::absolute(data.path()).unwrap_or_else(|_| data.path().to_owned());
+pub(crate) fn places(data: &Path) -> [PathBuf; 2] {
+    let data = path::absolute(data).unwrap_or_else(|_| data.to_owned());
     [data.with_added_extension(NAME), data.join(NAME)]
 }
 
@@ -26,7 +26,7 @@ pub(crate) fn readable(data: &DataDir) -> Vec<PathBuf> {
         let outcome = access(folder, Access::READ_OK);
         outcome.inspect_err(|it| tracing::warn!("cannot read {}: {it}", folder.display())).is_ok()
     };
-    places(data).into_iter().filter(|it| it.is_dir()).filter(can_read).collect()
+    places(data.path()).into_iter().filter(|it| it.is_dir()).filter(can_read).collect()
 }
 
 /// The first of the [`places`] that can be written to.
@@ -35,7 +35,7 @@ pub(crate) fn writable(data: &DataDir) -> PathBuf {
         DirBuilder::new().mode(0o700).create(folder).ok();
         folder.is_dir() && access(folder, Access::WRITE_OK).is_ok()
     };
-    let [beside, inside] = places(data);
+    let [beside, inside] = places(data.path());
     if can_write(&beside) {
         return beside;
     }

@@ -1,11 +1,19 @@
 //! The checks that need no network.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    fs,
+    os::unix::fs::MetadataExt,
+    path::Path,
+    time::{Duration, SystemTime},
+};
 
 use wade_admin::free_bytes;
 
 use super::finding::Finding;
-use crate::settings::{Settings, Tls};
+use crate::{
+    ledger,
+    settings::{Settings, Tls},
+};
 
 const GB: u64 = 1_000_000_000;
 /// Joining the largest known room takes about this much.
@@ -32,6 +40,20 @@ pub(super) fn disk(settings: &Settings) -> Finding {
         NEEDED_BYTES..COMFORTABLE_BYTES => Finding::warning(what, fix),
         _ => Finding::fine(what),
     }
+}
+
+pub(super) fn ledger(settings: &Settings) -> Finding {
+    let disk_of = |path: &Path| fs::metadata(path).ok().map(|it| it.dev());
+    let Some(place) = ledger::places(&settings.data_dir).into_iter().find(|it| it.is_dir()) else {
+        return Finding::fine("the first start makes it");
+    };
+    Finding::fine(match disk_of(&place) == disk_of(&settings.data_dir) {
+        true => format!(
+            "{} is on the data folder's disk; if that is lost, a restore ends all sessions and passwords",
+            place.display()
+        ),
+        false => format!("{} is on another file system than the data folder", place.display()),
+    })
 }
 
 pub(super) fn certificate(settings: &Settings) -> Finding {

@@ -62,6 +62,7 @@ async fn check_ourselves(
 ) -> Result<()> {
     let network = Network::new(settings)?;
     report.add("disk", machine::disk(settings));
+    report.add("ledger", machine::ledger(settings));
     report.add("clock", network.clock(other).await);
     report.add("DNS", network.dns().await);
     report.add("certificate", machine::certificate(settings));

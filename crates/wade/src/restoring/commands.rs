@@ -22,23 +22,28 @@ pub(crate) struct Choices {
     /// It also opens the rooms that an earlier start has closed.
     #[arg(long)]
     undo_removals: bool,
-    /// Log nobody out though the ledger is missing, since nothing has happened since the copy was made.
+    /// Keep all sessions and passwords though the ledger is missing, since nothing has happened since the copy was made.
     #[arg(long, conflicts_with = "reset_passwords")]
     keep_sessions: bool,
-    /// Log everybody out and remove all passwords, since some may have been stolen and changed since.
+    /// Keep the copy's passwords though the ledger is missing, even those that have been changed since.
+    #[arg(long, conflicts_with = "reset_passwords")]
+    keep_passwords: bool,
+    /// Log everybody out and remove all passwords, even with the ledger.
     #[arg(long)]
     reset_passwords: bool,
 }
 
 impl Choices {
-    /// What an `earlier` command has asked stands until the first start, except that sessions are kept.
+    /// What an `earlier` command has asked stands until the first start, except that sessions or passwords are kept.
     fn added_to(self, earlier: PendingRestore) -> PendingRestore {
         let credentials = if self.keep_sessions {
             Credentials::Keep
+        } else if self.keep_passwords {
+            Credentials::EndSessionsWithoutLedger
         } else if self.reset_passwords || earlier.credentials == Credentials::Reset {
             Credentials::Reset
         } else {
-            Credentials::EndSessionsWithoutLedger
+            Credentials::EndAllWithoutLedger
         };
         let undoes_removals = self.undo_removals || earlier.undoes_removals;
         PendingRestore { credentials, undoes_removals, has_ledger: false, ..earlier }

@@ -114,6 +114,9 @@ fn precautions(store: &Store, plan: &Plan) -> Result<Batch> {
         store.end_all_sessions(&mut batch)?;
     }
     if plan.removes_passwords() {
+        tracing::warn!(
+            "everybody needs a new password, by email or from `wade users reset-password`"
+        );
         batch.remove_all_passwords();
     }
     if plan.closes_registration() {

@@ -38,14 +38,20 @@ impl Plan {
 
     pub(super) fn ends_sessions(&self) -> bool {
         match self.asked.credentials {
-            Credentials::EndSessionsWithoutLedger => !self.has_ledger(),
+            Credentials::EndAllWithoutLedger | Credentials::EndSessionsWithoutLedger => {
+                !self.has_ledger()
+            }
             Credentials::Keep => false,
             Credentials::Reset => true,
         }
     }
 
     pub(super) fn removes_passwords(&self) -> bool {
-        self.asked.credentials == Credentials::Reset
+        match self.asked.credentials {
+            Credentials::EndAllWithoutLedger => !self.has_ledger(),
+            Credentials::EndSessionsWithoutLedger | Credentials::Keep => false,
+            Credentials::Reset => true,
+        }
     }
 
     pub(super) fn print(&self, Home { store, storage, .. }: &Home) -> Result<()> {
@@ -56,7 +62,7 @@ impl Plan {
         }
         let again = store.lost_precautions(&self.ledgers)?;
         if self.closes_registration() {
-            let [beside, _] = ledger::places(&storage.folder);
+            let [beside, _] = ledger::places(storage.folder.path());
             let place = self.ledgers.last().unwrap_or(&beside).display();
             println!(
                 "The ledger in {place} is missing, or lacks some of what this copy has. Unless you copy it there \
@@ -66,16 +72,23 @@ impl Plan {
             println!("Nobody can register until you run `wade users open-registration`");
         }
 
-        if self.removes_passwords() {
+        if self.asked.credentials == Credentials::Reset {
             println!(
                 "Everybody is logged out, and needs a new password: by email, or from `wade users reset-password`"
             );
         } else if self.ends_sessions() {
             println!(
-                "Without it, that start also logs out all users and bots, who keep their encryption keys, \
-                 and old passwords work again. To choose otherwise, run `wade restored` with \
-                 `--keep-sessions` or `--reset-passwords`"
+                "Without it, that start also logs out all users and bots, who keep their encryption keys"
             );
+            if self.removes_passwords() {
+                println!(
+                    "IT ALSO REMOVES ALL PASSWORDS, since any may have been changed. Everybody then needs a new \
+                     password: by email, or from `wade users reset-password`. To choose otherwise, run \
+                     `wade restored` with `--keep-passwords` or `--keep-sessions`"
+                );
+            } else {
+                println!("Passwords that were changed after this copy was made work again");
+            }
         }
         if again.ends_sessions {
             println!("An earlier restore logged everybody out, and those sessions stay ended");

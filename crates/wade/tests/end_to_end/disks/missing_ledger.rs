@@ -6,7 +6,9 @@ use serde_json::json;
 
 use super::{
     backups::{back_up, restore},
-    copy_disk, copy_files, go_back_to, keep_only_the_key,
+    copy_disk, copy_files,
+    first_start::{run, status_of_login},
+    go_back_to, keep_only_the_key,
 };
 use crate::harness::{PASSWORD, Server, User, World};
 
@@ -50,6 +52,7 @@ async fn a_session_that_was_logged_out_stays_so_though_the_ledger_is_lost_too() 
 
     let said = restore_without_ledger(&mut server, &backup, &[]);
     assert!(said.contains("logs out all users") && said.contains("--keep-sessions"), "{said}");
+    run(&server, "restored", &["--keep-passwords"]);
     server.start().await;
 
     is_softly_logged_out(&ada).await;
@@ -136,6 +139,44 @@ async fn a_restore_can_end_the_passwords_that_it_would_revive() {
     let login = json!({ "type": "m.login.password", "user": "ada", "password": PASSWORD });
     server.client().post("/login", login).await.refused(403, "M_FORBIDDEN");
     server.returning_user("ada").await;
+}
+
+#[tokio::test]
+async fn a_password_that_was_changed_stays_ended_though_the_ledger_is_lost_too() {
+    let world = World::on_sqlite();
+    let mut server = world.wade().await;
+    let (ada, backup) = (server.user("ada").await, back_up(&world, &server));
+    let proof = json!({ "type": "m.login.password", "user": "ada", "password": PASSWORD });
+    ada.post("/account/password", json!({ "new_password": "not stolen yet", "auth": proof }))
+        .await
+        .ok();
+
+    let said = restore_without_ledger(&mut server, &backup, &[]);
+    server.start().await;
+
+    assert_eq!(status_of_login(&server, "ada", PASSWORD).await, 403);
+    assert!(said.contains("--keep-passwords"), "{said}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the session works again")]
+async fn a_ledger_from_the_same_snapshot_counts_as_none() {
+    let world = World::on_sqlite();
+    let mut server = world.wade().await;
+    let (ada, copy) = (server.user("ada").await, copy_disk(&world, &mut server).await);
+    let (ledger, old) = (server.data_dir().with_extension("ledger"), world.folder("old"));
+    copy_files(&ledger, &old);
+    ada.post("/logout", json!({})).await.ok();
+    server.kill();
+    server.lose_ledger();
+    fs::rename(old, ledger).unwrap();
+    fs::remove_dir_all(server.data_dir()).unwrap();
+    fs::rename(copy, server.data_dir()).unwrap();
+
+    run(&server, "restored", &[]);
+    server.start().await;
+
+    assert!(ada.get("/account/whoami").await.status == 401, "known issue: the session works again");
 }
 
 #[tokio::test]

@@ -195,7 +195,13 @@ impl Story {
     }
 
     fn options(&mut self) -> Vec<&'static str> {
-        let credentials = [None, None, None, Some("--keep-sessions"), Some("--reset-passwords")];
+        let credentials = [
+            None,
+            None,
+            Some("--keep-passwords"),
+            Some("--keep-sessions"),
+            Some("--reset-passwords"),
+        ];
         let credentials = *credentials.choose(&mut self.random).unwrap();
         credentials.into_iter().chain(self.one_in(5).then_some("--undo-removals")).collect()
     }
@@ -212,8 +218,8 @@ impl Story {
         if self.one_in(3) {
             let more = self.options();
             said = run(&self.server, "restored", &more);
-            // That is the one choice which a later command does not keep.
-            options.retain(|&it| it != "--keep-sessions");
+            // A later command does not keep those choices.
+            options.retain(|it| !it.starts_with("--keep"));
             options.extend(more);
         }
         if self.one_in(4) {
@@ -257,7 +263,9 @@ impl Story {
             copied.ended.contains(it)
                 || match it {
                     Ended::Session(_) => has_ledger || !chose("--keep-sessions"),
-                    Ended::Password(..) => has_ledger || said.contains("needs a new password"),
+                    Ended::Password(..) => {
+                        has_ledger || !chose("--keep-sessions") && !chose("--keep-passwords")
+                    }
                     Ended::Message(_) => has_ledger && !chose("--undo-removals"),
                     Ended::FreeName(_) => true,
                 }
