@@ -18,3 +18,5 @@ A room whose flag has ended gets an entry, as it does when only its counts have 
 ## What it leaves
 
 A token names 64 rooms at most. The start of a flag wakes nobody: most last for milliseconds, and whatever they bring about comes as a change of state.
+
+The token no longer names them, since [the flag has become part of the mark](being-behind.md).

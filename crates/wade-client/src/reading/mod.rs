@@ -5,7 +5,6 @@
 mod bundling;
 mod event;
 mod filter;
-mod flagged;
 mod format;
 mod listing;
 mod page;
@@ -19,7 +18,6 @@ mod viewer;
 pub(crate) use self::{
     event::{ClientEvent, Context},
     filter::{allows_event, allows_every_event, allows_room, allows_sender, allows_type},
-    flagged::Flagged,
     format::Format,
     listing::{JoinedMembers, Listing, stream},
     page::{Page, Scan},

@@ -10,7 +10,7 @@ use wade_graph::{Event, EventIndex, Graph, Membership, Slot, State};
 use wade_store::rooms::LogIndex;
 
 use super::Dispatch;
-use crate::Result;
+use crate::{Result, engine::judge::is_removal};
 
 /// An exit is kept in mind if it is among so many of our last events, or no older than a day. Any other
 /// has had time to spread, and to cite it would merge a distant past into the present.
@@ -53,12 +53,23 @@ impl Dispatch<'_> {
                 self.own.exits.0.insert(entry.slot, entry.event);
             }
         }
-        self.own.exits.0.remove(&Slot::member(join.sender()));
+        let own_slot = Slot::member(join.sender());
+        let own_exit = self.own.exits.0.remove(&own_slot);
         for slot in Vec::from_iter(self.own.exits.0.keys().copied()) {
             let exit = self.exit_missing_from(state, slot, join.index)?;
             if let Some(entry) = exit.and_then(|exit| exit.entry()) {
                 state = state.with(&mut self.base.buffer, entry)?;
             }
+        }
+        // The room will resolve the join with a removal that it does not follow, and may then show us nothing more.
+        if let Some(exit) = own_exit
+            && let removal = self.base.buffer.event(exit)?
+            && is_removal(&removal)
+            && let Some(told) =
+                state.get(&self.base.buffer, own_slot)?.filter(|it| it.event != exit)
+            && self.is_or_replaces(removal, told.event)?
+        {
+            self.own.exits.0.insert(own_slot, exit);
         }
         Ok(state)
     }
@@ -81,6 +92,7 @@ impl Dispatch<'_> {
         }
         // Events are numbered as we store them, and we store our users' joins from the start.
         let was_known = entry.event < exit
+            || entry.event == first
             || entry.event < first && self.base.buffer.meta(entry.event)?.log_index.is_some();
         let has_lost = entry.membership == Some(Membership::Join)
             && was_known
