@@ -129,7 +129,7 @@ async fn a_server_that_is_restored_to_before_a_rotation_says_what_it_needs_to_ca
 
     home.kill();
     home.lose_everything();
-    run(&home, "restore", &[&backup]);
+    run(&home, "restore", &[&backup, "--keep-passwords".as_ref()]);
     home.start().await;
     home.logs("federation.old_keys").await;
     let public = <Base64>::new(new.verify_key().as_bytes().to_vec());
