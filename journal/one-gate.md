@@ -46,3 +46,11 @@ Without a restriction a commit tests four lists for being empty, and a reader on
 A hold that ends counts as a correction, so unread counts are worked out again.
 
 A moderator's ban that waits for a lost parent holds its target for good. So does one that a witness has forged for a dead moderator, until a living one undoes it.
+
+## What is left
+
+- **A server whose ban is pending** gets no EDUs and nothing of the present, but is still given each event whose state has it in. To withhold those takes three things that are not built:
+  the row at which each server's restriction began, kept on disk; an outbox that goes back when it is lifted; and a rule that keeps such events from the server once the ban counts, since they only cross it.
+- **Receipts** that were withheld from a server are not sent if the restriction proves false.
+- **The spool.** A removal of another server's user that waits there is not known to the gate.
+- **A restart** makes a reported removal that has already lost hold its user again, until no event waits.

@@ -353,7 +353,7 @@ impl Remote {
         };
         let (is_first, screen) = enter.await.map_err(blame)?.ok_or_else(|| refusal(HAS_LEFT))?;
         tracing::info!(room = %room.id(), user = %join.sender(), %resident, "joined");
-        server_list::check(&self.peer_clients, &room, &resident)
+        server_list::check(&self.peer_clients, &room, &resident, asked)
             .await
             .map_err(|it| blame(it.into()))?;
         let screen = screen.filter(|_| room.status().join_boundary.has_an_end());

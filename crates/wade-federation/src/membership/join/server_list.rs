@@ -4,7 +4,10 @@
 //! leaves one out, or has not heard of it, would keep it from hearing them for minutes. One that lists a
 //! server which is out would have them go there.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 use futures_util::{Stream, StreamExt, future, stream::FuturesUnordered};
 use ruma::OwnedServerName;
@@ -28,14 +31,22 @@ const ASKED: usize = 3;
 const LIMITS: Limits =
     Limits { timeout: Duration::from_secs(10), max_bytes: sizes::SERVER_LIST as u64 };
 
-/// How long a closed room's messages wait for the lists. It leaves a second of the promised three.
-const PATIENCE: Duration = Duration::from_secs(2);
+/// How long after the request to join a closed room's messages wait for the lists. The other half of the
+/// promised 3 s is for their journey to servers that have never met us.
+const PATIENCE: Duration = Duration::from_millis(1500);
+/// However long the join has taken, the witnesses have this long.
+const LEAST_PATIENCE: Duration = Duration::from_millis(700);
+
+fn patience_after(join: Duration) -> Duration {
+    PATIENCE.saturating_sub(join).max(LEAST_PATIENCE)
+}
 
 /// Begins to ask. Anybody may read an open room by joining it, so there nothing waits for the answers.
 pub(super) async fn check(
     clients: &PeerClients,
     room: &Room,
     resident: &OwnedServerName,
+    asked: Instant,
 ) -> wade_rooms::Result<()> {
     let status = room.status();
     let is_closed = status.is_unwitnessed() && !room.read(View::is_open).await?;
@@ -48,7 +59,7 @@ pub(super) async fn check(
         (spawn(complete(clients.clone(), room.clone(), resident.clone())), room.clone());
     if is_closed {
         spawn(async move {
-            time::timeout(PATIENCE, asking).await.ok();
+            time::timeout(patience_after(asked.elapsed()), asking).await.ok();
             // If this fails, the room is loaded again, which ends the wait too.
             room.set_awaits_second_list(false).await.ok();
         });
