@@ -379,6 +379,33 @@ async fn an_invite_is_shown_whole_though_a_ban_of_its_target_is_pending() {
     assert!(shown.contains(r#""membership":"invite""#), "{shown}");
 }
 
+#[tokio::test]
+async fn a_closed_rooms_first_message_goes_out_though_a_witness_never_gives_its_list() {
+    let world = World::new();
+    let ((hub, hubs_gate), (dans, dans_gate), home, eve) =
+        tokio::join!(world.gated_wade(), world.gated_wade(), world.wade(), Puppet::new(&world));
+    let (ada, dan, bob) = tokio::join!(hub.user("ada"), dans.user("dan"), home.user("bob"));
+    let room = ada.create_public_room().await;
+    promote(&ada, &room, &dan.id).await;
+    dan.join(&room, hub.name()).await;
+    eve.join(&room, hub.name()).await;
+    converge(&dan, &ada, &room).await;
+    ada.set_state(&room, "m.room.join_rules", json!({ "join_rule": "invite" })).await;
+    ada.act(&room, "invite", &bob).await.ok();
+    // So the state stays partial, and only the end of the wait lets the message go.
+    [&hubs_gate, &dans_gate].iter().for_each(|gate| gate.hold("/state"));
+    dans_gate.hold(".servers/");
+    bob.join(&room, hub.name()).await;
+
+    bob.say(&room, "Hello").await;
+
+    let is_from_us = || {
+        let pushers = eve.pushers_of(|it| it["content"]["body"] == "Hello");
+        pushers.iter().any(|it| it == home.name()).then_some(())
+    };
+    eventually("the newcomer pushes it", async || is_from_us()).await;
+}
+
 /// Carol and Eve each read a message while a ban of Eve is pending, which then proves false.
 async fn receipts_cross_a_false_ban() -> Scene {
     let scene = Scene::new(Known::Pending).await;
