@@ -13,4 +13,4 @@ The witnesses get them at once, since one that is cut off from the resident lear
 
 **The cost.** A closed room's first message reaches the other servers a round trip later, or up to 1.5 s if a witness is silent. A server that a private room's resident has not heard of gets it at full state.
 The wait was at first 2 s from the end of the join. With round trips of 250 ms and a paused moderator, a tester then measured 3.5 to 3.9 s from the request to join, against 0.9 s without any wait.
-We blamed the wait, and shortening it changed nothing. Its end had not woken delivery, so the message lay until the room next changed. `a_closed_rooms_first_message_goes_out_though_a_witness_never_gives_its_list` shows that.
+We blamed the wait, and shortening it changed nothing. Its end had not woken delivery, so the message lay until the room next changed. `a_closed_rooms_first_message_goes_out_though_a_witness_never_gives_its_list` shows that. The same case now takes 1.8 to 2.2 s.
