@@ -40,7 +40,7 @@ impl Deref for Disclosed {
 #[derive(Clone, Debug)]
 pub enum Access {
     Member,
-    /// The state has it in, and a restriction that we know of may have put it out. It gets nothing of the present.
+    /// The state has it in, and an attested change may have put it out. It gets nothing of the present.
     Restricted,
     /// It was in the room, and may still have what leads up to its removal.
     Removed(Removal),
@@ -139,7 +139,12 @@ impl View {
         let is_denied = !matches!(standing, Access::Outsider) && !self.acl_allows(server)?;
         Ok(match standing {
             _ if is_denied => Access::Denied,
-            Access::Member if self.restricts_server(server)? => Access::Restricted,
+            // One whose removal is only pending needs our states and history to settle that.
+            Access::Member
+                if self.status.attested.closes_anything() && self.restricts_server(server)? =>
+            {
+                Access::Restricted
+            }
             standing => standing,
         })
     }

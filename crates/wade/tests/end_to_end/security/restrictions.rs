@@ -312,7 +312,8 @@ async fn no_route_serves_a_server_whose_ban_is_pending() {
 #[tokio::test]
 async fn a_server_whose_ban_is_pending_gets_only_events_that_do_not_follow_it() {
     let found = routes_that_tell_a_banned_server(Known::Pending).await;
-    let by_event = ["/event/", "/backfill/", "/get_missing_events/", "/state/", ".missed/"];
+    let by_event =
+        ["/event/", "/backfill/", "/get_missing_events/", "/state/", ".missed/", ".auth_events/"];
     assert!(found.iter().all(|route| by_event.iter().any(|it| route.contains(it))), "{found:?}");
 }
 
