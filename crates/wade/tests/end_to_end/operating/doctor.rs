@@ -43,7 +43,8 @@ async fn a_healthy_server_passes_and_an_unreachable_or_stopped_one_does_not() {
     let (other, ()) = tokio::join!(world.wade(), server.start());
 
     let findings = Findings::of(&server, other.name()).await;
-    assert_eq!(findings.0.len(), 8);
+    assert_eq!(findings.0.len(), 9);
+    findings.has("ok", "ledger", "on the data folder's disk");
     findings.0.keys().for_each(|topic| findings.has("ok", topic, ""));
 
     let mut walled_off = Server::new(&world);
