@@ -50,3 +50,4 @@ Each change to the server deals them anew, so these are from several builds.
 | 64, 87, 89, 284, 294 | A member lacks a message behind a lost parent, as above. | open |
 | 196 | A latecomer lacked a dead server's leave, which a witness's state had lacked. | It passes since [that witness is asked for the event](bugs/an-honest-witness-struck-a-dead-servers-join.md). |
 | 219 | A moderator's redaction of a join crossed their kick, and every member voided it. A latecomer got both in its first screen, and applied it. The room had many heads, so we infer that some of the kick's ancestors were unfetched, and it could not tell that the two had crossed. | open, as `UnevenRedaction` |
+| 219, at `e15884bf` | A moderator joined again, redacted a join and left. A member that was a minute behind took all three in one turn, among a hostile member's forks, and soft-failed the redaction since its sender was out at that moment. The others applied it. | Open, as `UnevenRedaction`. [A fix for a like story](bugs/a-redaction-stayed-if-its-sender-left-before-their-ban-came.md#a-stay-that-counted-only-after-it-had-ended) did not mend it, and why is not traced. |

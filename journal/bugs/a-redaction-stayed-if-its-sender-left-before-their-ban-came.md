@@ -31,7 +31,7 @@ One that a removal has hidden comes back as soon as that is no longer so.
 
 ## A stay that counted only after it had ended
 
-**Found by** the simulator, in seed 219 at `e15884bf`.
+**Found by** a review of the simulator's seed 219 at `e15884bf`. The story below fails as a test, but that seed [fails after the fix too](../stricter-seeds.md#what-the-usual-seeds-then-met).
 
-One server got a redaction of state while its sender's join did not count there, and soft-failed it. The join came to count together with the sender's leave. In a closed room nothing of a user who has left comes back, so that server alone kept the content.
+One server gets a redaction of state while its sender's join did not count there, and soft-fails it. The join comes to count together with the sender's leave. In a closed room nothing of a user who had left came back, so that server alone kept the content.
 Such a redaction now comes into force once the join that it cites is in the line of its sender's present member event. The test is `a_topics_redaction_comes_into_force_once_the_stay_that_it_was_sent_in_counts`.
