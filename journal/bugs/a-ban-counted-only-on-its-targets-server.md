@@ -6,8 +6,7 @@
 
 **The cause.** Wade servers remind a server that is out of the joins that they still count. We heeded that only for a room of which we had no record, since otherwise our own events are the better word. Here they are a word that nobody else can follow.
 
-**The fix.** If we are out by a removal whose state was guessed or told, a reminder is looked into. If the witnesses still count the join, we sign the user's leave on the room's heads. They are asked for the template of a leave: we first asked for that of a join, and the test failed once a pending ban made them refuse that.
-Wherever the removal counts later, it beats that leave in resolution.
+**The fix.** If we are out by a removal whose state was guessed or told, a reminder is looked into. If the witnesses still count the join, we sign the user's leave on the room's heads. Wherever the removal counts later, it beats that leave in resolution.
 
 **The test.** `a_user_whose_ban_counts_only_at_home_does_not_stay_joined_elsewhere`.
 

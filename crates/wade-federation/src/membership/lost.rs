@@ -12,8 +12,8 @@ use std::{iter, sync::Arc, time::Duration};
 
 use futures_util::{TryFutureExt, future::join_all};
 use ruma::{
-    MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId,
-    ServerName, UserId,
+    MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId,
+    ServerName,
     api::federation::event::{get_event::v1 as get_event, get_room_state::v1 as get_state},
 };
 use serde::Deserialize;
@@ -141,7 +141,10 @@ impl Remote {
             finding = self.poll(&witnesses, &join).await;
         }
         // Only we can count a removal whose parent is lost, so the others are given a leave in its place.
-        let is_removed = self.is_out_across_a_gap(room).await?;
+        let is_removed = match self.rooms.get(room) {
+            Some(room) => room.read(View::is_out_across_a_gap).await?,
+            None => false,
+        };
         if finding == Finding::NotCounted || !is_removed && self.room_knows_better(&join).await? {
             return Ok(());
         }
@@ -172,24 +175,6 @@ impl Remote {
         }
     }
 
-    async fn is_out_across_a_gap(&self, room: &RoomId) -> wade_rooms::Result<bool> {
-        let Some(room) = self.rooms.get(room) else { return Ok(false) };
-        room.read(View::is_out_across_a_gap).await
-    }
-
-    async fn ask_about(
-        &self,
-        server: &ServerName,
-        room: &RoomId,
-        user: &UserId,
-    ) -> MembershipAtPeer {
-        match self.is_out_across_a_gap(room).await {
-            Ok(true) => self.regard_as_leaving(server, room, user).await,
-            Ok(false) => self.regard(server, room, user).await,
-            Err(_) => MembershipAtPeer::Silent,
-        }
-    }
-
     /// Whether we have a member in the room, or its events have put the user out after `join`.
     async fn room_knows_better(&self, join: &Pdu) -> wade_rooms::Result<bool> {
         let Some(room) = self.rooms.get(join.room_id()) else { return Ok(false) };
@@ -208,7 +193,7 @@ impl Remote {
         if self.rooms.get(room).is_some_and(|room| room.status().local_members > 0) {
             return None;
         }
-        let MembershipAtPeer::Welcome(terms) = self.ask_about(origin, room, user).await else {
+        let MembershipAtPeer::Welcome(terms) = self.regard(origin, room, user).await else {
             return None;
         };
         let join = usable(parse(terms.version, room, join))?;
@@ -245,7 +230,7 @@ impl Remote {
     async fn poll(&self, witnesses: &[OwnedServerName], join: &Pdu) -> Finding {
         let ask = |witness: &'_ OwnedServerName| {
             let witness = witness.clone();
-            async move { self.ask_about(&witness, join.room_id(), join.sender()).await }
+            async move { self.regard(&witness, join.room_id(), join.sender()).await }
         };
         let (mut is_counted, mut is_whole) = (false, true);
         for (witness, regard) in iter::zip(witnesses, join_all(witnesses.iter().map(ask)).await) {

@@ -5,12 +5,10 @@
 
 use ruma::{
     OwnedEventId, RoomId, RoomVersionId, ServerName, UserId,
-    api::federation::membership::{
-        prepare_join_event::v1 as make_join, prepare_leave_event::v1 as make_leave,
-    },
+    api::federation::membership::prepare_join_event::v1 as make_join,
 };
 use serde::Deserialize;
-use serde_json::{Value, value::RawValue};
+use serde_json::Value;
 use wade_graph::RoomVersion;
 use wade_resync::peer_client::TEMPLATE_LIMITS;
 
@@ -43,38 +41,21 @@ impl Remote {
     ) -> MembershipAtPeer {
         let mut request = make_join::Request::new(room.to_owned(), user.to_owned());
         request.ver = RoomVersion::ALL.map(RoomVersion::id).into();
-        let offer = self.peer_clients.transport.send_within(server, request, TEMPLATE_LIMITS).await;
-        MembershipAtPeer::by(offer.map(|it| Terms::of(it.room_version, &it.event)))
-    }
-
-    /// The same by the template for a leave. A server that holds a removal which it cannot count offers no join.
-    pub(super) async fn regard_as_leaving(
-        &self,
-        server: &ServerName,
-        room: &RoomId,
-        user: &UserId,
-    ) -> MembershipAtPeer {
-        let request = make_leave::Request::new(room.to_owned(), user.to_owned());
-        let offer = self.peer_clients.transport.send_within(server, request, TEMPLATE_LIMITS).await;
-        MembershipAtPeer::by(offer.map(|it| Terms::of(it.room_version, &it.event)))
-    }
-}
-
-impl MembershipAtPeer {
-    fn by(answer: Result<Option<Terms>, wade_net::Error>) -> Self {
-        match answer {
-            Ok(terms) => terms.map_or(Self::Ignorant, Self::Welcome),
+        match self.peer_clients.transport.send_within(server, request, TEMPLATE_LIMITS).await {
+            Ok(offer) => {
+                Terms::of(&offer).map_or(MembershipAtPeer::Ignorant, MembershipAtPeer::Welcome)
+            }
             Err(error) => match error.denial().map(u16::from) {
-                Some(403) => Self::Barred,
-                Some(400 | 404) => Self::Ignorant,
-                _ => Self::Silent,
+                Some(403) => MembershipAtPeer::Barred,
+                Some(400 | 404) => MembershipAtPeer::Ignorant,
+                _ => MembershipAtPeer::Silent,
             },
         }
     }
 }
 
 impl Terms {
-    fn of(version: Option<RoomVersionId>, template: &RawValue) -> Option<Self> {
+    fn of(offer: &make_join::Response) -> Option<Self> {
         #[derive(Deserialize)]
         struct Template {
             auth_events: Vec<OwnedEventId>,
@@ -82,8 +63,9 @@ impl Terms {
             #[serde(default)]
             depth: Value,
         }
-        let version = version.as_ref().unwrap_or(&RoomVersionId::V1).try_into().ok()?;
-        let Template { auth_events, content, depth } = serde_json::from_str(template.get()).ok()?;
+        let version = offer.room_version.as_ref().unwrap_or(&RoomVersionId::V1).try_into().ok()?;
+        let Template { auth_events, content, depth } =
+            serde_json::from_str(offer.event.get()).ok()?;
         let has_authoriser = content.get(AUTHORISER).is_some();
         (auth_events.len() <= MAX_AUTH_EVENTS).then_some(Self {
             version,
