@@ -51,7 +51,7 @@ A moderator's ban that waits for a lost parent holds its target for good. So doe
 
 - **A server whose ban is pending** gets no EDUs or summaries, but is still given each event whose state has it in. To withhold those takes three things that are not built:
   the row at which each server's restriction began, kept on disk; an outbox that goes back when it is lifted; and a rule that keeps such events from the server once the ban counts, since they only cross it.
-  At first it was refused the routes for members too. A ban behind a lost parent is pending on its target's server as well, which then got 503 for the states that would settle it.
+  At first it was refused the routes for members too. A ban behind a lost parent is pending on its target's server as well, which then got 503 for the states that would settle it, and 404 for the template by which it asks how the room regards its user.
   `a_user_whose_ban_counts_only_at_home_does_not_stay_joined_elsewhere` failed so once in a whole run, and that part was undone.
 - **Receipts** that were withheld from a server are not sent if the restriction proves false.
 - **The spool.** A removal of another server's user that waits there is not known to the gate.

@@ -317,9 +317,10 @@ impl Resident {
     }
 }
 
-/// We know of a ban or a closing that we cannot count. Another resident can decide meanwhile.
+/// A witness has shown a ban or a closing that we cannot count. Another resident can decide meanwhile.
+/// A ban that is only pending refuses nobody here, since its target's server asks for a template to learn whether that counts.
 async fn check_no_witness_objects(room: &Room, user: &UserId) -> Result<()> {
-    let (user, may_object) = (user.to_owned(), room.watch().borrow().may_restrict());
+    let (user, may_object) = (user.to_owned(), room.watch().borrow().attested.closes_anything());
     match may_object && room.read(move |view| view.may_refuse(&user)).await? {
         true => Err(still_joining()),
         false => Ok(()),
