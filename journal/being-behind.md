@@ -35,6 +35,7 @@ None of these was built.
 
 - I first took a deeper entry in a slot to have replaced a waiting change. A raider's new name would then have ended the flag for his own ban.
 - I first flagged any keyless event that a member gave us. But a member may forge a moderator's ban, and that must change nothing. It now takes a witness, unless the member could have signed its like under a name of its own.
+- I first counted all that a witness pushed. But it also passes on a member's event whose parent is invented, as a tip. Now only what it has signed counts, which descends from its heads.
 - I first had every ACL wait, since a stale one drops the night's denials. An older test then showed that a witness which withholds its heads could not be denied.
 
 ## What is left

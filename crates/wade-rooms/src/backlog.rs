@@ -1,7 +1,7 @@
 //! What a room knows that it has yet to apply (rulings 36 and 39; journal/being-behind.md).
 //!
-//! The *backlog* is the events that a witness has named as its heads, or has pushed, and that are not in the
-//! graph. Only a witness's word counts, so no mere member can hold up the room's changes.
+//! The *backlog* is the events that a witness has named as its heads, or has signed and we have acknowledged,
+//! and that are not in the graph. Only a witness's word counts, so no mere member can hold up the room's changes.
 
 use std::{collections::BTreeMap, time::Instant};
 
@@ -89,7 +89,7 @@ pub(crate) struct Sighting {
     pub(crate) heads: Option<Vec<EventHash>>,
     /// Those that it has named, and that have proved to be of no use.
     pub(crate) unusable: Vec<EventHash>,
-    /// The deepest of its events that have gone to the spool, with its depth.
+    /// The deepest of its own events that have gone to the spool, with its depth.
     pub(crate) spooled: Option<(u64, EventHash)>,
     /// The deepest change of state among those.
     pub(crate) spooled_change: Option<UnappliedChange>,

@@ -73,7 +73,9 @@ impl Room {
 
     /// `origin` has pushed `events`, and they are in the spool.
     pub fn note_spooled<'a>(&self, origin: &ServerName, events: impl Iterator<Item = &'a Pdu>) {
-        self.note(origin, |it| events.for_each(|event| it.add_spooled(event, origin)));
+        for event in events {
+            self.note(event.author().unwrap_or(origin), |it| it.add_spooled(event, origin));
+        }
     }
 
     /// `giver` has these events, and no key verifies them. The changes of state among them flag the state.

@@ -17,7 +17,7 @@ const LEVELS: &str = "m.room.power_levels";
 const CATCHING_UP: &str = "ORG.RIVERBENDCOMMONS.CATCHING_UP";
 
 /// The users of `hub` and `home` are both admins. Bob is a member on `home`.
-pub(super) struct Scene {
+pub(crate) struct Scene {
     pub world: World,
     pub room: String,
     pub hub: Member,
@@ -26,7 +26,7 @@ pub(super) struct Scene {
 }
 
 impl Scene {
-    pub(super) async fn new(wait_s: u16) -> Self {
+    pub(crate) async fn new(wait_s: u16) -> Self {
         let world = World::new();
         let (mut server, gate) = world.behind_a_gate(Speaks::Wade);
         server.set("rooms.partial_state_wait_s", wait_s).start().await;
@@ -43,7 +43,7 @@ impl Scene {
         Self { world, room, hub, home, bob }
     }
 
-    pub(super) async fn night_falls(&mut self) {
+    pub(crate) async fn night_falls(&mut self) {
         converge(&self.home.user, &self.hub.user, &self.room).await;
         self.home.server.stop().await;
         self.home.gate.hold("/send/");
@@ -51,14 +51,14 @@ impl Scene {
     }
 
     /// Returns once `home` has heard the hub's heads.
-    pub(super) async fn morning(&mut self) {
+    pub(crate) async fn morning(&mut self) {
         self.hub.user.say(&self.room, "Good morning").await;
         self.home.server.start().await;
         let knows = async || is_interim(&self.home.user, &self.room).await.then_some(());
         eventually("it says that it is behind", knows).await;
     }
 
-    pub(super) fn let_the_gap_fill(&self) {
+    pub(crate) fn let_the_gap_fill(&self) {
         self.hub.gate.release();
         self.home.gate.release();
     }
@@ -177,7 +177,7 @@ async fn a_room_that_is_behind_vouches_for_nobody_whom_the_night_has_banned() {
 }
 
 #[tokio::test]
-async fn what_a_witness_has_pushed_holds_up_changes_and_what_a_mere_member_has_pushed_does_not() {
+async fn what_a_witness_has_signed_holds_up_changes_and_what_a_mere_member_has_signed_does_not() {
     let scene = Scene::new(0).await;
     let Scene { world, hub, home, room, .. } = &scene;
     let member = Puppet::new(world).await;
@@ -192,8 +192,10 @@ async fn what_a_witness_has_pushed_holds_up_changes_and_what_a_mere_member_has_p
     // The first is near enough to be pending, and the second is spooled.
     for depth in [20, 100_000] {
         let pen = pen.clone().at_depth(depth);
-        let message = pen.message("Later", pen.message("Withheld", &last).id().as_str());
-        push(&member, &home.server, &[pdu(&message)]).await.ok();
+        for giver in [&member, &witness] {
+            let message = pen.message(giver.name(), pen.message("Withheld", &last).id().as_str());
+            push(giver, &home.server, &[pdu(&message)]).await.ok();
+        }
     }
     topic("Lathes").await.ok();
 

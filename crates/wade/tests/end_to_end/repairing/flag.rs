@@ -141,9 +141,14 @@ async fn a_change_from_before_our_join_that_nothing_cites_is_flagged_until_it_co
     push(&member, &newcomer, &[pdu(&change)]).await.ok();
 
     until_flagged(&bob, &room).await;
+    let slot = format!("m.room.member/{name}");
+    for _ in 0..10 {
+        ada.sees(&room, &bob.say(&room, "Still apart").await).await;
+        let answer = bob.content(&room, &slot).await;
+        assert!(answer.headers.contains_key(INTERIM) || answer.body["displayname"].is_string());
+    }
     push(&member, &hub, &[pdu(&change)]).await.ok();
     ada.say(&room, "Merged").await;
     until_unflagged(&bob, &room).await;
-    let member = bob.content(&room, &format!("m.room.member/{name}")).await;
-    assert_eq!(member.text("displayname"), "From the side");
+    assert_eq!(bob.content(&room, &slot).await.text("displayname"), "From the side");
 }

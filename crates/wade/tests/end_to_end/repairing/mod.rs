@@ -5,7 +5,7 @@
 
 mod absence;
 mod backlogs;
-mod behind;
+pub(crate) mod behind;
 mod flag;
 mod gaps;
 mod held_heads;

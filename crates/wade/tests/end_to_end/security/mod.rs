@@ -1,6 +1,7 @@
 //! Attacks on our own servers, none of which may succeed or disturb the honest users.
 
 pub(crate) mod attacker;
+mod backlogs;
 mod client_features;
 mod client_reads;
 mod costly_forks;

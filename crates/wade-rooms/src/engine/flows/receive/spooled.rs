@@ -17,7 +17,7 @@ impl Engine {
         }
         match self.base.pending.get(spooled.event.id()) {
             Some(_) => self.unapplied().note_progress(),
-            None => self.unapplied().note_unwanted(spooled.event.hash(), &spooled.origin),
+            None => self.unapplied().note_unwanted(&spooled.event),
         }
         // An event is charged for what it lacks only when it is looked at, so a page can overrun a quota
         // that has shrunk. Otherwise that is left to the writer, which lets our users' sends go between.

@@ -14,7 +14,7 @@ use std::{
 };
 
 use ruma::{OwnedServerName, ServerName};
-use wade_graph::{EventHash, Pdu};
+use wade_graph::Pdu;
 
 use self::{changes::Changes, flag::Flag, witnesses::Shown};
 use crate::{
@@ -140,10 +140,13 @@ impl Tracker<'_> {
         if self.base.is_boundary_event(event) {
             return Ok(());
         }
-        if self.is_witness(origin)? {
+        // A witness also passes on what a member has given it, and what waits there too.
+        if let Some(author) = event.author()
+            && self.is_witness(author)?
+        {
             self.own.shown.add_setting(event.slot().map(|slot| (slot, event.hash())));
             if is_news {
-                self.own.shown.add_pushed(origin, event.hash(), self.own.now);
+                self.own.shown.add_pushed(author, event.hash(), self.own.now);
             }
         }
         self.add_pending_change(event, origin);
@@ -151,8 +154,8 @@ impl Tracker<'_> {
     }
 
     /// The room wants nothing of an `event` that was spooled.
-    pub(crate) fn note_unwanted(&mut self, event: EventHash, origin: &ServerName) {
-        self.own.shown.remove_pushed(origin, event);
+    pub(crate) fn note_unwanted(&mut self, event: &Pdu) {
+        event.author().into_iter().for_each(|it| self.own.shown.remove_pushed(it, event.hash()));
     }
 
     pub(crate) fn take_in(&mut self, sightings: Sightings) -> Result<()> {

@@ -58,7 +58,7 @@ pub(super) struct Shown {
     accounts: BTreeMap<(OwnedServerName, ShownAs), Account>,
     /// Each witness's heads that cannot be had, or be used.
     unusable: BTreeMap<OwnedServerName, BTreeSet<EventHash>>,
-    /// The latest change to each closable setting that a witness has given us.
+    /// The latest change to each closable setting that a witness has signed.
     settings: BTreeMap<Slot, EventHash>,
     /// The servers with a moderator, by these levels.
     moderators: Option<(Levels, BTreeSet<OwnedServerName>)>,
