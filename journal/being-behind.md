@@ -36,11 +36,14 @@ None of these was built.
 - I first took a deeper entry in a slot to have replaced a waiting change. A raider's new name would then have ended the flag for his own ban.
 - I first flagged any keyless event that a member gave us. But a member may forge a moderator's ban, and that must change nothing. It now takes a witness, unless the member could have signed its like under a name of its own.
 - I first counted all that a witness pushed. But it also passes on a member's event whose parent is invented, as a tip. Now only what it has signed counts, which descends from its heads.
+- I first let kicks go on, since they only take away. A tester kicked a user whom the night had banned. The kick won in resolution, and so was an unban. Kicks now wait, and a ban stops a raid as well.
 - I first had every ACL wait, since a stale one drops the night's denials. An older test then showed that a witness which withholds its heads could not be denied.
 
 ## What is left
 
 - A stricter setting goes on unless its slot is known to have changed. So it can still replace a change of the night that we have not seen, such as a further denial in the ACL.
 - A client that reads the levels behind a backlog, and writes only after the gap is full, is not refused. It has been sent the new levels by then, as in any race between two moderators.
+- If no witness is in reach and a mere member gives the backlog, nothing waits. Events that a witness has signed among its pages could vouch for that member's heads.
+- A member whose invented parents a witness builds on keeps us behind that witness. Changes need not wait once the witness has denied all that we lack, unless one to their slot is held.
 - The memory of refused edits does not outlast a restart.
 - The searches and the spool still go by their own timers for being behind.

@@ -10,7 +10,7 @@ use ruma::{
 };
 use tokio::time::{Instant, timeout, timeout_at};
 use wade_federation::Remote;
-use wade_graph::{Draft, Entry, FullState, Lookup, Slot};
+use wade_graph::{Draft, Entry, FullState, Lookup, Membership, Slot};
 use wade_http::{MatrixError, Result};
 use wade_rooms::{ClientTransaction, Error, Room, Rooms, View};
 
@@ -193,8 +193,8 @@ impl StateWait {
         let room = &room.ready_for(&draft).await?;
         self.until_caught_up(room).await?;
         match room.read(|view| already_set(view, &draft).map(|id| (id, draft))).await? {
-            (Some(event_id), _) => Ok(event_id),
-            (None, draft) => {
+            (Some(event_id), draft) if !may_have_been_lifted(room, &draft) => Ok(event_id),
+            (_, draft) => {
                 self.confirm_original(room, &draft).await?;
                 self.send(room, draft, None).await
             }
@@ -237,6 +237,11 @@ async fn may_be_omitted(room: &Room, user: &UserId) -> Result<bool> {
     let user = user.to_owned();
     Ok(room.status().state.is_partial()
         && room.read(move |view| view.membership(&user)).await?.is_none())
+}
+
+/// A ban does not wait for a backlog, so the one that it seems to repeat may be gone.
+fn may_have_been_lifted(room: &Room, draft: &Draft) -> bool {
+    draft.stated_membership() == Some(Membership::Ban) && room.watch().borrow().backlog.is_overdue()
 }
 
 fn already_set(view: &View, draft: &Draft) -> wade_rooms::Result<Option<OwnedEventId>> {

@@ -49,7 +49,8 @@ pub(crate) async fn upgrade(
     let old = state_wait.find_joined(&rooms, &request.room_id, &user).await?;
     // The bans are among the members, so these must all be known.
     state_wait.full_state(&old).await?;
-    let old = old.current().await?;
+    // That refuses it if somebody else turns out to have replaced the room.
+    let old = old.ready_for(&draft(&user, Kind::RoomTombstone, json!({}))).await?.current().await?;
     let turn = unfinished.claim(old.id()).await?;
     let successor = successor_of(&rooms, &old).await?;
     let trial = old.build(draft(&user, Kind::RoomTombstone, json!({}))).await?;

@@ -14,7 +14,7 @@ use std::{
 use parking_lot::Mutex;
 use ruma::{OwnedEventId, OwnedServerName, OwnedUserId, ServerName};
 use tokio::time::{sleep, timeout};
-use wade_graph::{Draft, EventHash, Pdu, Slot, State};
+use wade_graph::{Draft, EventHash, Pdu, RoomState, Slot};
 use wade_tasks::spawn;
 
 use super::Room;
@@ -40,12 +40,14 @@ pub(super) struct Behind {
     /// How many jobs are on their way to the writer with those.
     unheard: AtomicUsize,
     /// The changes that have begun to wait, and have been neither signed nor refused.
-    unfinished: Mutex<BTreeMap<(OwnedUserId, Slot), Unfinished>>,
+    unfinished: Mutex<BTreeMap<Edit, Unfinished>>,
 }
 
+/// Its sender, its slot, and a hash of its content.
+type Edit = (OwnedUserId, Slot, u64);
+
 struct Unfinished {
-    content: u64,
-    seen: State,
+    seen: RoomState,
     came: Instant,
 }
 
@@ -53,7 +55,7 @@ struct Unfinished {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Request {
     /// The state when it came, if it may have had to wait.
-    seen: Option<State>,
+    seen: Option<RoomState>,
     /// It has waited for the backlog that was known when it came.
     has_waited: bool,
 }
@@ -151,7 +153,7 @@ impl Room {
     /// The same room, for a request that is about to wait. A change through this handle is refused if its slot has
     /// changed by the time that it is signed, since its sender has edited what was there before.
     pub fn before_a_wait(&self) -> Self {
-        let seen = self.request.seen.or_else(|| Some(self.status.borrow().state.known()));
+        let seen = self.request.seen.or_else(|| Some(self.status.borrow().state));
         Self { request: Request { seen, ..self.request }, ..self.clone() }
     }
 
@@ -194,12 +196,11 @@ impl Room {
             self.caught_up().await;
             return Ok(self.clone());
         };
-        let (mut room, key) = (self.before_a_wait(), (draft.sender.clone(), slot));
+        let (mut room, key) = (self.before_a_wait(), (draft.sender.clone(), slot, hash_of(draft)));
         let is_ours = draft.sender.server_name() == self.status.borrow().us;
         let is_an_edit = is_ours && draft.state_key.as_deref() != Some(draft.sender.as_str());
         if is_an_edit {
-            room.request.seen =
-                room.request.seen.map(|it| self.behind.begin(key.clone(), draft, it));
+            room.request.seen = room.request.seen.map(|it| self.behind.begin(key.clone(), it));
         }
         self.caught_up().await;
         // A room that has lost events signs nothing yet, and its caller comes again.
@@ -240,12 +241,10 @@ impl Behind {
         !all.is_empty()
     }
 
-    /// The state on which `draft` was made: `seen`, unless it repeats a request that has not been finished.
-    fn begin(&self, key: (OwnedUserId, Slot), draft: &Draft, seen: State) -> State {
-        let content = serde_json::to_string(&draft.content).unwrap_or_default();
-        let content = BuildHasherDefault::<DefaultHasher>::default().hash_one(content);
+    /// The state on which an edit was made: `seen`, unless it repeats a request that has not been finished.
+    fn begin(&self, key: Edit, seen: RoomState) -> RoomState {
         let mut all = self.unfinished.lock();
-        if let Some(earlier) = all.get(&key).filter(|it| it.content == content) {
+        if let Some(earlier) = all.get(&key) {
             return earlier.seen;
         }
         if all.len() >= MOST_REMEMBERED
@@ -254,11 +253,16 @@ impl Behind {
         {
             all.remove(&oldest);
         }
-        all.insert(key, Unfinished { content, seen, came: Instant::now() });
+        all.insert(key, Unfinished { seen, came: Instant::now() });
         seen
     }
 }
 
 fn hashes(ids: &[OwnedEventId]) -> Vec<EventHash> {
     ids.iter().filter_map(|id| EventHash::of(id)).collect()
+}
+
+fn hash_of(draft: &Draft) -> u64 {
+    let content = serde_json::to_string(&draft.content).unwrap_or_default();
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(content)
 }

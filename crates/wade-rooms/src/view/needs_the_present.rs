@@ -6,7 +6,7 @@ use ruma::{
     CanonicalJsonObject,
     events::{StateEventType, TimelineEventType},
 };
-use wade_graph::{Draft, Membership, Slot, State};
+use wade_graph::{Draft, Lookup, Membership, RoomState, Slot};
 
 use crate::{Result, View};
 
@@ -20,7 +20,8 @@ impl View {
         let is_changed = |slot| self.status.backlog.changed_settings.contains(&slot);
         Ok(match draft.stated_membership() {
             Some(Membership::Ban | Membership::Knock) => false,
-            Some(Membership::Leave) => was == Some(Membership::Ban),
+            // A kick would lift a ban that we have not seen.
+            Some(Membership::Leave) => !is_own,
             Some(Membership::Join) => {
                 let is_open =
                     self.is_public()? && !is_changed(Slot::of(StateEventType::RoomJoinRules));
@@ -39,10 +40,21 @@ impl View {
     }
 
     /// Whether the slot of `draft` has changed since the state was `seen`, by another's hand and to something else.
-    pub(crate) fn would_overwrite_news(&self, draft: &Draft, seen: State) -> Result<bool> {
+    pub(crate) fn would_overwrite_news(&self, draft: &Draft, seen: RoomState) -> Result<bool> {
         let Some(slot) = draft.slot() else { return Ok(false) };
-        let (then, now) = (seen.get(self, slot)?, self.status.state.known().event(self, slot)?);
-        if then.map(|it| it.event) == now.as_ref().map(|it| it.index) {
+        let then = match seen.lookup(self, slot)? {
+            Lookup::Unknown => return Ok(false),
+            known => known.found(),
+        };
+        let now = self.status.state.known().event(self, slot)?;
+        // A new name is nothing that a kick or an invite could undo.
+        let is_same = match slot.is_member() {
+            true => {
+                then.and_then(|it| it.membership) == now.as_ref().and_then(|it| it.membership())
+            }
+            false => then.map(|it| it.event) == now.as_ref().map(|it| it.index),
+        };
+        if is_same {
             return Ok(false);
         }
         Ok(now.is_none_or(|now| {

@@ -6,8 +6,10 @@ use serde_json::{Value, json};
 
 use super::Member;
 use crate::{
-    harness::{Answer, Puppet, Speaks, User, World, escape, eventually},
-    joining::{Pen, converge, has_membership, is_interim, pdu, push, until_unflagged},
+    harness::{Answer, Puppet, Server, Speaks, User, World, escape, eventually},
+    joining::{
+        Pen, converge, has_membership, is_interim, pdu, promote, public_room, push, until_unflagged,
+    },
 };
 
 /// The requests by which a server fills a gap.
@@ -89,12 +91,17 @@ async fn an_edit_of_the_evenings_levels_is_refused_however_often_it_is_repeated(
     scene.bea_is_promoted_at_night().await;
     let Scene { hub, home, room, .. } = &scene;
     let stale = scene.levels_with(&home.user, "cy").await;
-    scene.put(LEVELS, stale.clone()).await.refused(503, CATCHING_UP);
+    let edits = [stale, scene.levels_with(&home.user, "dov").await];
+    for edit in edits.clone() {
+        scene.put(LEVELS, edit).await.refused(503, CATCHING_UP);
+    }
 
     scene.let_the_gap_fill();
     until_unflagged(&home.user, room).await;
 
-    scene.put(LEVELS, stale).await.refused(409, "M_UNKNOWN");
+    for edit in edits {
+        scene.put(LEVELS, edit).await.refused(409, "M_UNKNOWN");
+    }
     scene.put(LEVELS, scene.levels_with(&home.user, "cy").await).await.ok();
     converge(&home.user, &hub.user, room).await;
     let users = &hub.user.content(room, LEVELS).await.ok()["users"];
@@ -133,7 +140,6 @@ async fn behind_a_backlog_nothing_is_granted_and_a_raid_can_still_be_stopped() {
     let message = bob.say(room, "Spam").await;
     admin.put(&format!("/rooms/{room}/redact/{}/1", escape(&message)), json!({})).await.ok();
     cy.join(room, home.name()).await;
-    admin.act(room, "kick", &cy).await.ok();
     admin.act(room, "ban", bob).await.ok();
     scene.put("m.room.join_rules", json!({ "join_rule": "invite" })).await.ok();
     scene.put("m.room.history_visibility", json!({ "history_visibility": "joined" })).await.ok();
@@ -145,15 +151,74 @@ async fn behind_a_backlog_nothing_is_granted_and_a_raid_can_still_be_stopped() {
         scene.put("m.room.join_rules", json!({ "join_rule": "public" })),
         scene.put("m.room.server_acl", json!({ "allow": ["*"] })),
         admin.act(room, "unban", &eve),
-        admin.act(room, "invite", &cy),
+        admin.act(room, "kick", &cy),
+        admin.act(room, "invite", &guest),
         admin.post(&upgrade, json!({ "new_version": "12" })),
         guest.try_join(room, home.name()),
         stranger.make_join(room, home.name()),
     );
-    for refusal in <[Answer; 8]>::from(refusals) {
+    for refusal in <[Answer; 9]>::from(refusals) {
         refusal.refused(503, CATCHING_UP);
     }
     admin.post(&format!("/rooms/{room}/leave"), json!({})).await.ok();
+}
+
+#[tokio::test]
+async fn a_ban_behind_a_backlog_counts_though_it_seems_to_repeat_one_that_the_night_has_lifted() {
+    let mut scene = Scene::new(0).await;
+    let (mal, room) = (scene.hub.server.user("mal").await, scene.room.clone());
+    scene.home.user.act(&room, "ban", &mal).await.ok();
+    scene.night_falls().await;
+    scene.hub.user.act(&room, "unban", &mal).await.ok();
+    scene.morning().await;
+
+    scene.home.user.act(&room, "ban", &mal).await.ok();
+
+    scene.let_the_gap_fill();
+    until_unflagged(&scene.home.user, &room).await;
+    let member = scene.home.user.content(&room, &format!("m.room.member/{}", mal.id)).await;
+    assert_eq!(member.text("membership"), "ban");
+}
+
+#[tokio::test]
+async fn an_upgrade_is_refused_if_the_night_has_replaced_the_room() {
+    let mut scene = Scene::new(0).await;
+    let (path, body) = (format!("/rooms/{}/upgrade", scene.room), json!({ "new_version": "12" }));
+    scene.night_falls().await;
+    scene.hub.user.post(&path, body.clone()).await.ok();
+    scene.morning().await;
+    scene.home.user.post(&path, body.clone()).await.refused(503, CATCHING_UP);
+
+    scene.let_the_gap_fill();
+    until_unflagged(&scene.home.user, &scene.room).await;
+
+    scene.home.user.post(&path, body).await.refused(409, "M_UNKNOWN");
+}
+
+#[tokio::test]
+async fn a_resident_holds_up_nothing_once_it_is_banned() {
+    let world = World::new();
+    let (mut home, (hub, gate), founder) =
+        (Server::new(&world), world.gated_wade().await, world.wade().await);
+    home.set("rooms.partial_state_wait_s", 0).start().await;
+    let ((ada, room), mia, bob) =
+        tokio::join!(public_room(&founder), hub.user("mia"), home.user("bob"));
+    promote(&ada, &room, &bob.id).await;
+    for (user, via) in [(&mia, &founder), (&bob, &hub)] {
+        user.join(&room, via.name()).await;
+        until_unflagged(user, &room).await;
+    }
+    let (resident, identity) = (Puppet::in_place_of(&world, &hub), hub.identity());
+    let pen = Pen::forging(&identity, &mia.id, &ada, &room).await.at_depth(30);
+    let withheld = pen.message("Withheld", &bob.say(&room, "Hello").await);
+    FILLING.iter().for_each(|request| gate.hold(request));
+    push(&resident, &home, &[pdu(&pen.message("Later", withheld.id().as_str()))]).await.ok();
+    let path = format!("/rooms/{room}/state/m.room.topic");
+    bob.put(&path, json!({ "topic": "Lathes" })).await.refused(503, CATCHING_UP);
+
+    bob.act(&room, "ban", &mia).await.ok();
+
+    bob.put(&path, json!({ "topic": "Lathes" })).await.ok();
 }
 
 #[tokio::test]

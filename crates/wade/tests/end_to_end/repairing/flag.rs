@@ -152,3 +152,20 @@ async fn a_change_from_before_our_join_that_nothing_cites_is_flagged_until_it_co
     until_unflagged(&bob, &room).await;
     assert_eq!(bob.content(&room, &slot).await.text("displayname"), "From the side");
 }
+
+#[tokio::test]
+async fn a_ban_ends_the_flag_for_its_users_own_change_whatever_depth_that_claims() {
+    let world = World::new();
+    let (hub, member) = tokio::join!(world.wade(), Puppet::new(&world));
+    let ((ada, room), gone) = (public_room(&hub).await, Puppet::unreachable(&world));
+    member.join(&room, hub.name()).await;
+    let (user, last) = (gone.user().to_string(), ada.say(&room, "Hello").await);
+    let pen = Pen::forging(&gone.identity, &user, &ada, &room).await.at_depth(1 << 30);
+    let join = pen.event("m.room.member", Some(&user), json!({ "membership": "join" }), &last);
+    push(&member, &hub, &[pdu(&join)]).await.ok();
+    until_flagged(&ada, &room).await;
+
+    ada.post(&format!("/rooms/{room}/ban"), json!({ "user_id": user })).await.ok();
+
+    until_unflagged(&ada, &room).await;
+}

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{harness::Server, repairing::behind::Scene};
 
-const ONLY_TAKE_AWAY: [&str; 3] = ["/leave", "/kick", "/ban"];
+const ONLY_TAKE_AWAY: [&str; 2] = ["/leave", "/ban"];
 
 #[tokio::test]
 async fn behind_a_backlog_no_route_changes_the_state_but_to_put_somebody_out() {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use ruma::{OwnedServerName, ServerName};
-use wade_graph::{EventHash, Graph, Pdu};
+use wade_graph::{EventHash, Graph, Membership, Pdu};
 
 use super::Tracker;
 use crate::{
@@ -135,7 +135,9 @@ impl Tracker<'_> {
     /// `event` has come as news, and is no longer pending.
     pub(crate) fn note_taken(&mut self, event: &Pdu, origin: &ServerName) -> Result<()> {
         if event.state_key().is_some()
-            && self.base.is_boundary_event(event)
+            && self.base.agenda.tips.lasting().server_of(event.hash()).is_some()
+            && (self.base.is_boundary_event(event)
+                || self.base.buffer.find_meta_of(event.hash())?.is_some_and(|it| it.1.below_join))
             && self.own.changes.before_our_join.len() < MOST_BEFORE_OUR_JOIN
             && let Some(change) = UnappliedChange::of(event, origin)
             && self.is_uncounted_tip(&change)?
@@ -290,9 +292,12 @@ impl Tracker<'_> {
     }
 
     /// Whether the state has gone past `change`, so that it would be the same if that counted. Nobody's own
-    /// member event replaces what another has done to them.
+    /// member event replaces what another has done to them, and a ban replaces theirs whatever depth that claims.
     fn is_replaced(&mut self, change: &UnappliedChange) -> Result<bool> {
         let entry = self.present.current.state().get(&self.base.buffer, change.slot)?;
+        if change.is_own && entry.is_some_and(|it| it.membership == Some(Membership::Ban)) {
+            return Ok(true);
+        }
         let event = entry.map(|it| self.base.buffer.event(it.event)).transpose()?;
         let may_replace = |it: &Pdu| change.is_own || it.target() != Some(it.sender());
         Ok(event.is_some_and(|it| it.depth() > change.depth && may_replace(&it)))

@@ -199,11 +199,11 @@ impl Part for Shown {
 }
 
 impl Tracker<'_> {
-    /// Whether `server` is the resident, or is in the room and has a moderator or was named by our user (ruling 9).
+    /// Whether `server` is in the room, and has a moderator or is one that our user has joined through (ruling 9).
     pub(super) fn is_witness(&mut self, server: &ServerName) -> Result<bool> {
-        let (via, is_in) = (self.base.join.via(), self.is_member(server));
-        if let Some(place) = via.iter().position(|it| it == server) {
-            return Ok(place == 0 || is_in);
+        let is_in = self.is_member(server);
+        if !is_in || self.base.join.via().iter().any(|it| it == server) {
+            return Ok(is_in);
         }
         let state = self.base.join.confirmed_state().unwrap_or(self.present.current.state());
         let levels = self.base.levels_in(state)?;
@@ -212,7 +212,7 @@ impl Tracker<'_> {
             let servers = users.iter().map(|user| user.server_name().to_owned());
             self.own.shown.moderators = Some((levels, servers.collect()));
         }
-        Ok(is_in && self.own.shown.moderators.iter().any(|(_, all)| all.contains(server)))
+        Ok(self.own.shown.moderators.iter().any(|(_, all)| all.contains(server)))
     }
 
     pub(super) fn is_member(&self, server: &ServerName) -> bool {
@@ -225,6 +225,11 @@ impl Tracker<'_> {
         for (key, account) in mem::take(&mut self.own.shown.accounts) {
             let account = self.rest_of(account, key.1)?;
             let Some(account) = account else { continue };
+            // That is how the moderators end a witness's lie.
+            if !self.is_member(&key.0) {
+                self.own.shown.has_changed = true;
+                continue;
+            }
             if now < account.stands_still_at(progress_at) {
                 let since = account.oldest.since;
                 backlog.awaited_since =
