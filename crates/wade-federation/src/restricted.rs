@@ -40,10 +40,18 @@ pub async fn vouch_for(
 
 /// Refuses a user who needs our word and cannot have it.
 pub(super) async fn entitlement(rooms: &Rooms, room: &Room, user: &UserId) -> Result<Entitlement> {
-    let applicant = user.to_owned();
-    let Some(allowed) = room.read(move |view| rooms_that_admit(view, &applicant)).await? else {
-        return Ok(Entitlement::NotOursToDecide);
+    let list = || {
+        let applicant = user.to_owned();
+        room.read(move |view| rooms_that_admit(view, &applicant))
     };
+    // The auth rules do not check the list, so nothing else would stop a join on one that is old.
+    if room.may_be_behind() && list().await?.is_some() {
+        match user.server_name() == room.status().us {
+            true => drop(room.current().await?),
+            false => room.soon_current().await?,
+        }
+    }
+    let Some(allowed) = list().await? else { return Ok(Entitlement::NotOursToDecide) };
     let mut is_certain = true;
     let mut others = FuturesUnordered::from_iter(allowed.iter().map(|id| current(rooms, id)));
     while let Some(other) = others.next().await {

@@ -222,6 +222,30 @@ async fn a_resident_holds_up_nothing_once_it_is_banned() {
 }
 
 #[tokio::test]
+async fn a_join_that_has_waited_is_not_vouched_for_by_a_room_that_the_night_took_off_the_list() {
+    let mut scene = Scene::new(100).await;
+    let cy = scene.home.server.user("cy").await;
+    let space = cy.create_public_room().await;
+    let rules = |allow| json!({ "join_rule": "restricted", "allow": allow });
+    let allow = json!([{ "type": "m.room_membership", "room_id": space }]);
+    scene.hub.user.set_state(&scene.room, "m.room.join_rules", rules(allow)).await;
+    scene.night_falls().await;
+    scene.hub.user.set_state(&scene.room, "m.room.join_rules", rules(json!([]))).await;
+    scene.morning().await;
+    let Scene { home, room, .. } = &scene;
+
+    let fill = async {
+        for _ in 0..5 {
+            home.user.say(room, "Anybody here?").await;
+        }
+        scene.let_the_gap_fill();
+    };
+    let (join, ()) = tokio::join!(cy.try_join(room, home.name()), fill);
+
+    join.refused(403, "M_FORBIDDEN");
+}
+
+#[tokio::test]
 async fn a_room_that_is_behind_vouches_for_nobody_whom_the_night_has_banned() {
     let mut scene = Scene::new(0).await;
     let allow = json!([{ "type": "m.room_membership", "room_id": scene.room }]);
