@@ -10,6 +10,7 @@ A whole run has both stores, the stories and the tests against other programs.
 | `e546351d` | 8 cores, 36 minutes | 3,423 | 0 | |
 | `5f1ed377` | 8 cores, ended early for newer code | about 1,000 | 0 | |
 | `ee9ea74d` | 8 cores, ended by mistake; then the new tests on four more | 107 and 581 | 0 | |
+| `e15884bf` | CI, beside other builds | all | 7 | [Four causes](#the-first-run-of-the-merged-fixes), none of them chance alone |
 
 ## Five that failed by chance
 
@@ -30,6 +31,20 @@ had forced the same on `74815e76`. So nothing points to the newer code, though t
 Holding it back would need a second look when it is pushed again, in the engine's most delicate part, so that was left.
 
 Each of the five then passed 100 runs, half on each store. They ran on four cores beside a whole run, the first four in four lanes, and without busy loops.
+
+## The first run of the merged fixes
+
+| test | failed | cause |
+|---|---|---|
+| `messages_go_on_behind_one_that_cites_many_old_parents…` | on both stores | A late change of state now owes a notice, and a timeline begins after it. The test now checks the timeline before the changes count, and afterwards scrolls back as a client does. |
+| `presence_denies_no_shared_room_during_partial_state` | once | Its sync now rightly has no presence, and the story read that key only to print it. |
+| `a_user_whose_ban_counts_only_at_home…` | on both stores | A server whose ban was only pending was refused on the routes that would have settled it. |
+| `no_order_of_restores_on_postgresql…` | in both groups | A redacted message came back after a restore. The test is new, and the fault was the server's. |
+
+Notices are at least 5 s apart, so a test could pass only while it is quick. 58 tests that read a sync from an older token were therefore run on a build without that pause. Only the first of these four failed.
+
+The scenario `smoke` broke `join` in that run, with 3.7 s. Its servers were short of a core for 92% of the time, and the host took none. Builds were running on its cores at the lowest priority,
+which counts only within one session where the kernel has `sched_autogroup` on.
 
 ## What is still at risk
 

@@ -67,13 +67,25 @@ async fn messages_go_on_behind_one_that_cites_many_old_parents_and_changes_of_st
         gus.join(room, hub.name()).await;
         bob.sees(room, &gus.say(room, "Two").await).await;
         assert_eq!(bob.content(room, "m.room.topic").await.text("topic"), "Topic 9");
+        let all = ["Welcome", "Remember these?", "One", "Two", "Three"];
+        let timeline =
+            async || bob.sync(Some(&since)).await["rooms"]["join"][room]["timeline"].take();
+        assert_eq!(texts(&timeline().await["events"], "/content/body"), all[..4]);
 
         gate.release();
         converge(bob, ada, room).await;
         bob.sees(room, &ada.say(room, "Three").await).await;
-        let sync = bob.sync(Some(&since)).await;
-        let said = texts(&sync["rooms"]["join"][room]["timeline"]["events"], "/content/body");
-        assert_eq!(said, ["Welcome", "Remember these?", "One", "Two", "Three"]);
+        // The changes are late. Once their notice is due, a timeline begins after them.
+        let timeline = timeline().await;
+        let mut said = texts(&timeline["events"], "/content/body");
+        if timeline["limited"] == true {
+            let [from, to] = [timeline["prev_batch"].as_str().unwrap(), &since].map(escape);
+            let path = format!("/rooms/{room}/messages?dir=b&limit=100&from={from}&to={to}");
+            let skipped = texts(&bob.get(&path).await.ok()["chunk"], "/content/body");
+            // The gap reaches back to the old messages, which have only now been fetched.
+            said.splice(..0, skipped.into_iter().rev().skip_while(|it| it.starts_with("Old ")));
+        }
+        assert_eq!(said, all);
     }
 }
 

@@ -31,7 +31,7 @@ async def story(world):
     since = (await sync(ada))["next_batch"]
     await sync(carol)
     await asyncio.sleep(1)
-    in_sync = carol.id in [it["sender"] for it in (await sync(ada, since))["presence"]["events"]]
+    in_sync = carol.id in [it["sender"] for it in (await sync(ada, since)).get("presence", {}).get("events", [])]
     answer = await ada.call("GET", f"/presence/{escape(carol.id)}/status", seconds=70)
     expect(answer.status in (200, 503), f"{answer.status} {answer.body}; her sync has Carol's presence: {in_sync}")
 
