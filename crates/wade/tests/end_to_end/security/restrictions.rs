@@ -301,6 +301,13 @@ async fn no_route_serves_a_server_whose_ban_is_attested() {
     assert_eq!(routes_that_tell_a_banned_server(Known::Attested).await, [].into());
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue: a pending ban keeps no event from its server")]
+async fn no_route_serves_a_server_whose_ban_is_pending() {
+    let found = routes_that_tell_a_banned_server(Known::Pending).await;
+    assert!(found.is_empty(), "known issue: a pending ban keeps no event from its server");
+}
+
 /// An event whose state is known cannot follow a pending ban, so that state decides who has it.
 #[tokio::test]
 async fn a_server_whose_ban_is_pending_gets_only_events_that_do_not_follow_it() {
@@ -354,6 +361,49 @@ async fn a_sync_and_a_pusher_give_all_that_a_false_ban_has_kept_back() {
     assert!(sync["presence"].to_string().contains(SECRET), "{sync}");
     assert_eq!(gateway.taken().await["event_id"], kept_back[1]);
     bob.say(room, "Back again").await;
+}
+
+#[tokio::test]
+async fn an_invite_is_shown_whole_though_a_ban_of_its_target_is_pending() {
+    let scene = Scene::new(Known::Pending).await;
+    let Scene { room, carol, home, open, .. } = &scene;
+    let (guest, pen) = (home.user("guest").await, scene.dans_pen().await.at_depth(30));
+    let (ban, lost) = (json!({ "membership": "ban" }), pen.message("Lost", open));
+    scene
+        .dan_pushes(home, &pen.event("m.room.member", Some(&guest.id), ban, lost.id().as_str()))
+        .await;
+
+    carol.act(room, "invite", &guest).await.ok();
+
+    let shown = guest.sync(None).await["rooms"]["invite"][room].to_string();
+    assert!(shown.contains(r#""membership":"invite""#), "{shown}");
+}
+
+#[tokio::test]
+async fn a_closed_rooms_first_message_goes_out_though_a_witness_never_gives_its_list() {
+    let world = World::new();
+    let ((hub, hubs_gate), (dans, dans_gate), home, eve) =
+        tokio::join!(world.gated_wade(), world.gated_wade(), world.wade(), Puppet::new(&world));
+    let (ada, dan, bob) = tokio::join!(hub.user("ada"), dans.user("dan"), home.user("bob"));
+    let room = ada.create_public_room().await;
+    promote(&ada, &room, &dan.id).await;
+    dan.join(&room, hub.name()).await;
+    eve.join(&room, hub.name()).await;
+    converge(&dan, &ada, &room).await;
+    ada.set_state(&room, "m.room.join_rules", json!({ "join_rule": "invite" })).await;
+    ada.act(&room, "invite", &bob).await.ok();
+    // So the state stays partial, and only the end of the wait lets the message go.
+    [&hubs_gate, &dans_gate].iter().for_each(|gate| gate.hold("/state"));
+    dans_gate.hold(".servers/");
+    bob.join(&room, hub.name()).await;
+
+    bob.say(&room, "Hello").await;
+
+    let is_from_us = || {
+        let pushers = eve.pushers_of(|it| it["content"]["body"] == "Hello");
+        pushers.iter().any(|it| it == home.name()).then_some(())
+    };
+    eventually("the newcomer pushes it", async || is_from_us()).await;
 }
 
 /// Carol and Eve each read a message while a ban of Eve is pending, which then proves false.
