@@ -109,7 +109,12 @@ impl LinkedAccounts {
         let lost = self.store.read(move |store| store.lost_link(&id, &subject)).await?;
         let user = match lost {
             Some(user) if self.accounts.available(user.localpart()).await.is_ok() => user,
-            _ => self.free_user_id(&localpart_for(name)).await?,
+            Some(user) => {
+                // A deactivation has outlasted the restore.
+                self.accounts.require_active(&user).await?;
+                self.free_user_id(&localpart_for(name)).await?
+            }
+            None => self.free_user_id(&localpart_for(name)).await?,
         };
         let (mut link, display_name) =
             (Batch::default(), person.claims.text(&provider.display_name_claim));

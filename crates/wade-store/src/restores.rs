@@ -45,12 +45,6 @@ impl Store {
         run.map_or(loss.shared, |run| StreamPosition(run.start.0 - 1))
     }
 
-    /// The last position that the history of a `lost` moment is sure to share with ours. [`Loss`] may only guess.
-    pub fn surely_shared_with(&self, lost: Moment) -> Option<StreamPosition> {
-        let next = self.runs.iter().skip_while(|run| run.number != lost.run).nth(1)?;
-        Some(lost.position.min(StreamPosition(next.start.0 - 1)))
-    }
-
     /// Whether what the server `signed` at that time is older than this database.
     pub fn is_younger_than(&self, signed: MilliSecondsSinceUnixEpoch) -> bool {
         self.runs[0].began() > signed.get().into()

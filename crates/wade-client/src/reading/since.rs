@@ -50,12 +50,7 @@ impl Since {
             let mut loss = store.loss_of(moment);
             // A room may still be held back from the client since the earlier loss.
             loss.shared = earlier.map_or(loss.shared, |earlier| earlier.shared.min(loss.shared));
-            let token = shared(loss, store);
-            let unsent = Unsent {
-                to_device_from: unsent.to_device_from,
-                to_device_after_loss: store.surely_shared_with(moment),
-                ..Unsent::default()
-            };
+            let (token, unsent) = (shared(loss, store), Unsent::default());
             let lazy_until = lazy_until.min(Some(loss.shared));
             let (loss, latest_lost_date) = (Some(loss), latest_date);
             return Ok(Some(Self {

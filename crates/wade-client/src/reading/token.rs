@@ -71,7 +71,7 @@ impl Token {
         Ok(Some(token))
     }
 
-    pub(crate) fn read(text: &str) -> Option<Self> {
+    pub(super) fn read(text: &str) -> Option<Self> {
         let (kind, numbers) = text.split_at_checked(1)?;
         let numbers: Vec<u64> =
             numbers.split('_').map(|n| n.parse().ok()).collect::<Option<_>>()?;

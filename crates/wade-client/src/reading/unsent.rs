@@ -12,8 +12,6 @@ pub(crate) struct Unsent {
     pub receipts_after: Option<StreamPosition>,
     /// The number of the first to-device message that a full disk kept us from postponing.
     pub to_device_from: Option<u64>,
-    /// For a token that was lost with a disk: its holder has had the to-device messages up to here. It is not written.
-    pub to_device_after_loss: Option<StreamPosition>,
     /// Only in a token of Synapse's: the last of its to-device messages that the client was given.
     pub imported_after: Option<u64>,
     /// Likewise, the last room whose state had become full. Synapse may have held back later ones.

@@ -68,7 +68,7 @@ pub(super) fn answer(
         (_, false) => PartialRooms::Hidden,
     };
     let received = Received {
-        until: ask.acknowledged().or(ask.unsent.to_device_after_loss).unwrap_or_default(),
+        until: ask.acknowledged().unwrap_or_default(),
         unsent_from: ask.unsent.to_device_from,
         imported_until: ask.unsent.imported_after,
     };

@@ -2,7 +2,7 @@
 //!
 //! A sync at some position has every message up to that position, so its token acknowledges exactly
 //! those. If they are too many for one answer, the rest are first moved to a later position. The
-//! token names the first that was left out too, in case the disk is too full for that move, or is lost.
+//! token thus needs no part of its own for them, unless the disk is too full for that move.
 
 use ruma::{DeviceId, UserId};
 use serde_json::value::RawValue;
@@ -50,8 +50,7 @@ impl ToDevice {
             let mut batch = Batch::default();
             batch.postpone_to_device(user, device, first_too_many);
             match store.commit_blocking(batch) {
-                // A restore may undo the move.
-                Ok(_) => unsent_from = Some(first_too_many),
+                Ok(_) => {}
                 // Reading must go on.
                 Err(Error::Full) => {
                     let (count, bytes) = MOST_ON_A_FULL_DISK;

@@ -3,7 +3,7 @@
 use std::{
     collections::HashSet,
     fs::{self, File},
-    io::{self, BufRead, BufReader, Write},
+    io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write},
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
@@ -38,6 +38,14 @@ pub(crate) fn append_entries(file: &Path, lines: &[Line]) -> io::Result<File> {
     let earlier = lines.iter().filter_map(|(number, it)| Some((*number, it.in_earlier_shape()?)));
     let earlier = Vec::from_iter(earlier);
     append(file, &Vec::from_iter(lines.iter().chain(&earlier)))
+}
+
+/// The lines in its last 64 KiB.
+pub(crate) fn read_end(file: &Path) -> io::Result<Vec<Line>> {
+    let (mut file, mut end) = (File::open(file)?, Vec::new());
+    file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(64 << 10)))?;
+    file.read_to_end(&mut end)?;
+    Ok(end.split(|&it| it == b'\n').flat_map(serde_json::from_slice).collect())
 }
 
 pub(crate) fn read<L: DeserializeOwned>(file: &Path) -> io::Result<Vec<L>> {

@@ -5,7 +5,9 @@ use std::{collections::HashSet, path::PathBuf};
 use super::redo::Latest;
 use crate::{
     Result, Store,
+    ledger::{Line, file},
     ledger_entry::{Entry, RECEIVED},
+    value::{Key, params},
 };
 
 /// What an earlier restore has done after this copy was made, and the ledger has noted.
@@ -30,6 +32,26 @@ impl Store {
                 || noted.0.get(subject).is_some_and(|it| it > number)
         };
         Ok(self.latest_stored()?.0.iter().all(is_noted))
+    }
+
+    /// Whether the database lacks the last entry of a ledger in `folders`. The ledger's note of the last commit
+    /// is written after the answer, and so may not show that.
+    pub fn lacks_last_entry(&self, folders: &[PathBuf]) -> Result<bool> {
+        for folder in folders {
+            let end = file::read_end(&self.ledger_file(folder)).unwrap_or_default();
+            let is_copied =
+                |(_, it): &&Line| it.subject().is_some() && !matches!(it, Entry::Received(..));
+            let Some((number, entry)) = end.iter().rfind(is_copied) else { continue };
+            let mut is_lost = *number > 0;
+            for subject in entry.outdated_by() {
+                let sql = "SELECT 1 FROM ledger_entries WHERE subject = ?1 AND number >= ?2";
+                is_lost &= self.value::<i64>(sql, params![Key(&subject), *number])?.is_none();
+            }
+            if is_lost {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub fn lost_precautions(&self, folders: &[PathBuf]) -> Result<LostPrecautions> {

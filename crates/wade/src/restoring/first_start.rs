@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, fs, path::PathBuf};
 use anyhow::{Context, Result};
 use ruma::OwnedRoomId;
 use wade_rooms::Rooms;
-use wade_store::{Batch, LostExit, LostRemovals, PendingRestore, Store};
+use wade_store::{Batch, Credentials, LostExit, LostRemovals, PendingRestore, Store};
 
 use super::plan::Plan;
 use crate::{data_dir::RESTORED_FILE, home::Home, last_commit::LastCommit, ledger};
@@ -30,11 +30,20 @@ impl Redone {
     async fn unless_current(home: &Home, media: &wade_media::Settings) -> Result<Self> {
         let Home { store, storage, .. } = home;
         let has_inherited = storage.folder.path().join(RESTORED_FILE).try_exists()?;
-        let asked = store.pending_restore()?.or(has_inherited.then(PendingRestore::default));
+        // No command has warned that passwords would go.
+        let unasked = PendingRestore {
+            credentials: Credentials::EndSessionsWithoutLedger,
+            ..Default::default()
+        };
+        let asked = store.pending_restore()?.or(has_inherited.then_some(unasked));
         let ledgers = ledger::readable(&storage.folder);
         // Another process may have dealt with the loss, without what only these ledgers have.
         let mut notes = ledgers.iter().filter_map(|it| LastCommit::in_ledger(it, store).read());
-        if asked.is_none() && notes.all(|it| store.has_seen(it)) && !home.has_new_loss()? {
+        if asked.is_none()
+            && notes.all(|it| store.has_seen(it))
+            && !store.lacks_last_entry(&ledgers)?
+            && !home.has_new_loss()?
+        {
             return Ok(Self::default());
         }
         let plan = asked.map(|asked| Plan::of(home, asked)).transpose()?;
@@ -42,7 +51,11 @@ impl Redone {
         // On PostgreSQL the copy comes from a dump, or the loss from a failover that nobody chose.
         asked.has_backup |= storage.lease().is_some();
 
-        store.commit(removals(store, &ledgers, asked)?).await?;
+        if asked.undoes_removals && !store.closed_rooms()?.is_empty() {
+            // Those rooms have yet to hear of the loss.
+            storage.folder.create(RESTORED_FILE, |_| Ok(()))?;
+        }
+        redo_removals(store, &ledgers, asked).await?;
 
         let mut batch = Batch::default();
         let deleted = store.redo_lost_entries(&ledgers, &mut batch)?;
@@ -80,7 +93,7 @@ impl Redone {
 }
 
 /// Without a backup this copy may be the only one, so its purged rooms are only closed.
-fn removals(store: &Store, ledgers: &[PathBuf], asked: PendingRestore) -> Result<Batch> {
+async fn redo_removals(store: &Store, ledgers: &[PathBuf], asked: PendingRestore) -> Result<()> {
     let LostRemovals { purged, redacted, done: mut batch } = store.lost_removals(ledgers)?;
     if asked.undoes_removals {
         let closed = store.closed_rooms()?;
@@ -88,22 +101,26 @@ fn removals(store: &Store, ledgers: &[PathBuf], asked: PendingRestore) -> Result
         closed.iter().chain(&purged).for_each(|(_, id)| batch.note_purge_as_undone(id));
         redacted.into_values().flatten().for_each(|it| batch.note_redaction_as_undone(it.target));
         store.hold_entries_for_ledger(ledgers, &mut batch)?;
-        return Ok(batch);
+        return Ok(store.commit(batch).await.map(drop)?);
     }
+    let mut purges = Batch::default();
     for (number, id) in &purged {
         if asked.has_backup {
-            batch.purge_room_again(*number, id);
+            purges.purge_room_again(*number, id);
             tracing::warn!(
                 "purged again: {id}; to undo that, restore once more with `--undo-removals`"
             );
         } else {
-            batch.close_room(*number, id);
+            purges.close_room(*number, id);
         }
     }
+    store.commit(purges).await?;
+    // First, since it drops what is owed in those rooms, and a user may have come back and redacted since.
+    store.read(Store::unlist_purged_rooms).await?;
     for (room, redactions) in &redacted {
         redactions.iter().for_each(|it| batch.add_owed_redaction(room, it));
     }
-    Ok(batch)
+    Ok(store.commit(batch).await.map(drop)?)
 }
 
 /// The same commit ends the restore.

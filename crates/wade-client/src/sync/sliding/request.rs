@@ -124,10 +124,6 @@ impl Request {
         let to_device =
             Token::parse(Some(text), store).ok().flatten().and_then(|token| token.cursor().ok());
         let until = to_device.map(|it| it.position).filter(|&it| it <= store.position());
-        let until = until.or_else(|| match Token::read(text)? {
-            Token::Stream(lost, _) => store.surely_shared_with(lost),
-            _ => None,
-        });
         let to_device_since = match text.parse() {
             // Synapse's token is a bare number.
             Ok(number) => Some(Received { imported_until: Some(number), ..Received::default() }),

@@ -10,11 +10,11 @@ use crate::{Outside, Result, redactions::is_by_same_server};
 impl Dispatch<'_> {
     /// Notes it in the ledger if `event`, which we have just signed, redacts another.
     pub(crate) fn note_if_redaction(&mut self, event: &Event) -> Result<()> {
-        let Some(id) = event.redacts(self.base.version) else { return Ok(()) };
-        let target =
-            self.base.buffer.find(&id)?.map(|it| self.base.buffer.event(it)).transpose()?;
-        // Without the target or the power, it is signed only once a peer has shown that the target is the user's own.
-        if target.is_none_or(|it| is_by_same_server(event, &it)) || self.may_redact(event)? {
+        if let Some(id) = event.redacts(self.base.version)
+            && let Some(target) = self.base.buffer.find(&id)?
+            && (is_by_same_server(event, &*self.base.buffer.event(target)?)
+                || self.may_redact(event)?)
+        {
             self.base.buffer.batch.note_redaction(event.room_id(), id, event.sender());
         }
         Ok(())

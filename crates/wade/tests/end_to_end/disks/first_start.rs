@@ -269,3 +269,38 @@ async fn whichever_process_starts_first_redoes_the_ledger_that_the_command_has_f
         );
     }
 }
+
+#[tokio::test]
+async fn an_entry_is_redone_though_the_server_was_killed_before_it_had_noted_that_commit() {
+    let world = World::on_sqlite();
+    let mut server = world.wade().await;
+    let ada = server.user("ada").await;
+    let files = fs::read_dir(server.data_dir().with_extension("ledger")).unwrap();
+    let is_note = |it: &std::path::PathBuf| it.extension().unwrap() == "last-commit";
+    let note = files.map(|it| it.unwrap().path()).find(is_note).unwrap();
+    let (earlier, backup) = (fs::read(&note).unwrap(), back_up(&world, &server));
+    ada.post("/logout", json!({})).await.ok();
+    server.kill();
+    fs::write(note, earlier).unwrap();
+
+    super::put_data_back(&backup, &mut server).await;
+
+    assert_eq!(status_of_session(&ada).await, 401);
+}
+
+#[tokio::test]
+async fn a_closed_room_that_is_opened_again_catches_up_before_it_signs() {
+    let world = World::on_sqlite();
+    let mut server = world.wade().await;
+    let ada = server.user("ada").await;
+    let room = ada.create_public_room().await;
+    let backup = back_up(&world, &server);
+    run(&server, "rooms", &["purge", &room]);
+    super::put_data_back(&backup, server.set("rooms.partial_state_wait_s", 0)).await;
+    server.kill();
+
+    run(&server, "restored", &["--undo-removals"]);
+    server.start().await;
+
+    ada.try_say(&room, "Too soon").await.refused(503, "ORG.RIVERBENDCOMMONS.CATCHING_UP");
+}

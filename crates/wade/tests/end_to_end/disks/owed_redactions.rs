@@ -144,3 +144,32 @@ async fn a_redaction_is_in_the_ledger_in_the_shape_that_9ad26035_reads_too() {
         assert!(text.contains(&json!({ "Redacted": entry }).to_string()), "{text}");
     }
 }
+
+#[tokio::test]
+async fn a_redaction_in_another_room_hides_nothing_after_a_restore() {
+    let mut scene = Scene::new().await;
+    let (eve, room) = (scene.home.user("eve").await, scene.ada.create_public_room().await);
+    let (said, own) = (scene.ada.say(&room, "Hers").await, eve.create_public_room().await);
+    let backup = scene.back_up();
+    eve.put(&format!("/rooms/{own}/redact/{said}/1"), json!({})).await.ok();
+
+    scene.restore(backup).await;
+
+    assert_eq!(scene.ada.history(&room).await, ["Hers"]);
+}
+
+#[tokio::test]
+async fn a_purge_that_is_redone_drops_no_later_redaction() {
+    let mut scene = Scene::new().await;
+    scene.join(&scene.ada).await;
+    let backup = scene.back_up();
+    super::first_start::run(&scene.home, "rooms", &["purge", "--force", &scene.room]);
+    scene.home.crash_and_restart().await;
+    scene.join(&scene.ada).await;
+    let secret = scene.ada_says_a_secret().await;
+    scene.ada_redacts_unheard(&secret).await;
+
+    scene.restore(backup).await;
+
+    scene.is_redacted_for_bob(&secret).await;
+}

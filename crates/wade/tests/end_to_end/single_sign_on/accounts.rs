@@ -161,3 +161,15 @@ async fn a_lost_name_that_the_ledger_knows_goes_only_to_its_owner() {
     let page = setup.sign_on(CLIENT, json!({ "sub": "3", "preferred_username": "bob" })).await;
     page.refused(403, "an account that was lost");
 }
+
+#[tokio::test]
+async fn a_person_who_was_deactivated_gets_no_new_account_after_a_lost_disk() {
+    let mut setup = Setup::start(json!({})).await;
+    setup.log_in("1", "eve").await;
+    assert!(setup.server.command("users").args(["deactivate", "eve"]).status().unwrap().success());
+
+    lose_all_but_the_key_and_the_ledger(&mut setup.server).await;
+
+    let page = setup.sign_on(CLIENT, json!({ "sub": "1", "preferred_username": "eve" })).await;
+    page.refused(403, "deactivated");
+}
