@@ -39,12 +39,13 @@ Each of the five then passed 100 runs, half on each store. They ran on four core
 | `messages_go_on_behind_one_that_cites_many_old_parents…` | on both stores | A late change of state now owes a notice, and a timeline begins after it. The test now checks the timeline before the changes count, and afterwards scrolls back as a client does. |
 | `presence_denies_no_shared_room_during_partial_state` | once | Its sync now rightly has no presence, and the story read that key only to print it. |
 | `a_user_whose_ban_counts_only_at_home…` | on both stores | A server whose ban was only pending was refused on the routes that would have settled it. |
-| `no_order_of_restores_on_postgresql…` | in both groups | A redacted message came back after a restore. The test is new, and the fault was the server's. |
+| `no_order_of_restores_on_postgresql…` | in both groups | A redacted message came back after a restore. The test is new. By reading, it is a race in the server. |
 
 Notices are at least 5 s apart, so a test could pass only while it is quick. 58 tests that read a sync from an older token were therefore run on a build without that pause. Only the first of these four failed.
 
 The scenario `smoke` broke `join` in that run, with 3.7 s. Its servers were short of a core for 92% of the time, and the host took none. Builds were running on its cores at the lowest priority,
 which counts only within one session where the kernel has `sched_autogroup` on.
+`wild-short` broke it too, for [a bug in the server](bugs/servers-that-a-resident-left-out-of-a-private-room-heard-late.md).
 
 ## What is still at risk
 

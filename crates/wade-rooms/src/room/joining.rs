@@ -123,8 +123,8 @@ impl Room {
             .await
     }
 
-    /// Takes a witness's word that `servers` are in a public room too, if the witness is listed itself
-    /// and does not seem to be out. Full state needs nobody's word.
+    /// Takes a witness's word that `servers` are in the room too, if the witness is listed itself and does not seem
+    /// to be out. Unless the room is public, it takes two. Full state needs nobody's word.
     pub async fn add_listed_servers(
         &self,
         witness: OwnedServerName,

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use ruma::{EventId, OwnedServerName};
+use ruma::{EventId, OwnedServerName, ServerName};
 use serde::{Deserialize, Serialize};
 use wade_graph::{EventIndex, Slot, State};
 use wade_store::rooms::LogIndex;
@@ -53,6 +53,9 @@ pub(crate) struct Join {
     pub(crate) strangers: BTreeSet<Slot>,
     /// See [`crate::Room::set_awaits_second_list`]. A restart takes longer than the wait would.
     pub(crate) awaits_second_list: bool,
+    /// The witness that first listed each server which the resident has left out, and after which join. The lists
+    /// come within moments of each other, so this is not saved.
+    first_listers: BTreeMap<(EventIndex, OwnedServerName), OwnedServerName>,
 }
 
 impl Join {
@@ -68,6 +71,7 @@ impl Join {
             resync: None,
             strangers: BTreeSet::new(),
             awaits_second_list: false,
+            first_listers: BTreeMap::new(),
         })
     }
 
@@ -81,6 +85,13 @@ impl Join {
 
     pub(crate) fn resync(&self) -> Option<&Resync> {
         self.resync.as_ref()
+    }
+
+    /// Records that `witness` lists `server` under partial state, and says whether another witness has done so.
+    pub(crate) fn is_seconded(&mut self, server: &ServerName, witness: &ServerName) -> bool {
+        let Some(join) = self.partial.as_ref().map(|it| it.join) else { return false };
+        let first = self.first_listers.entry((join, server.to_owned()));
+        *first.or_insert_with(|| witness.to_owned()) != witness
     }
 
     /// How new events are authorized.
@@ -116,7 +127,7 @@ impl Join {
 
 impl_part!(Join {
     parts: [via, partial, had_full_state, follows_stale_states],
-    rest: [resync, strangers, awaits_second_list],
+    rest: [resync, strangers, awaits_second_list, first_listers],
 });
 
 impl Base {

@@ -145,14 +145,13 @@ impl Dispatch<'_> {
         witness: &ServerName,
         servers: &[OwnedServerName],
     ) -> Result<()> {
-        if self.base.join.is_partial()
-            && self.takes_list_of(witness)?
-            && self.base.is_public_in(self.present.current.state())?
-        {
+        if self.base.join.is_partial() && self.takes_list_of(witness)? {
+            let is_public = self.base.is_public_in(self.present.current.state())?;
             for server in servers {
                 // The witness may be behind us. A server that has truly come back is added at full state.
                 if !self.audience.outbox.destinations.contains(server)
                     && Removal::read(self.base.cache(), server)?.is_none()
+                    && (is_public || self.base.join.is_seconded(server, witness))
                 {
                     self.entitle(server, Span { start: self.audience.outbox.floor(), end: None });
                     // It may have joined since our users began to speak.

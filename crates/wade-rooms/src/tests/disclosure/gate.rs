@@ -55,14 +55,20 @@ fn a_witness_reports_no_removal_for_a_message_that_has_crossed_a_join() {
 }
 
 #[test]
-fn no_witnesses_list_adds_a_reader_to_a_private_room() {
+fn it_takes_two_witnesses_lists_to_add_a_reader_to_a_private_room() {
     let mut model = room();
     model.add(member(FOUNDER, ADA, "invite"));
     model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
     let (_, mut server) = joined_partially(model);
     let (hub, far) = (server_name!("hub"), [owned_server_name!("far")]);
-    server.engine.outbox().add_listed_servers(hub, &far).unwrap();
-    assert!(!server.engine.status().destinations.contains(&far[0]));
+    for lister in [hub, hub, server_name!("stranger")] {
+        server.engine.outbox().add_listed_servers(lister, &far).unwrap();
+        assert!(!server.engine.status().destinations.contains(&far[0]));
+    }
+
+    server.engine.outbox().add_listed_servers(server_name!("rogue"), &far).unwrap();
+
+    assert!(server.engine.status().destinations.contains(&far[0]));
 }
 
 #[test]
