@@ -6,8 +6,10 @@ use serde_json::{Value, json};
 
 use super::Member;
 use crate::{
-    harness::{Answer, Puppet, Speaks, User, World, escape, eventually},
-    joining::{Pen, converge, has_membership, is_interim, pdu, push, until_unflagged},
+    harness::{Answer, Puppet, Server, Speaks, User, World, escape, eventually},
+    joining::{
+        Pen, converge, has_membership, is_interim, pdu, promote, public_room, push, until_unflagged,
+    },
 };
 
 /// The requests by which a server fills a gap.
@@ -17,7 +19,7 @@ const LEVELS: &str = "m.room.power_levels";
 const CATCHING_UP: &str = "ORG.RIVERBENDCOMMONS.CATCHING_UP";
 
 /// The users of `hub` and `home` are both admins. Bob is a member on `home`.
-pub(super) struct Scene {
+pub(crate) struct Scene {
     pub world: World,
     pub room: String,
     pub hub: Member,
@@ -26,7 +28,7 @@ pub(super) struct Scene {
 }
 
 impl Scene {
-    pub(super) async fn new(wait_s: u16) -> Self {
+    pub(crate) async fn new(wait_s: u16) -> Self {
         let world = World::new();
         let (mut server, gate) = world.behind_a_gate(Speaks::Wade);
         server.set("rooms.partial_state_wait_s", wait_s).start().await;
@@ -43,7 +45,7 @@ impl Scene {
         Self { world, room, hub, home, bob }
     }
 
-    pub(super) async fn night_falls(&mut self) {
+    pub(crate) async fn night_falls(&mut self) {
         converge(&self.home.user, &self.hub.user, &self.room).await;
         self.home.server.stop().await;
         self.home.gate.hold("/send/");
@@ -51,14 +53,14 @@ impl Scene {
     }
 
     /// Returns once `home` has heard the hub's heads.
-    pub(super) async fn morning(&mut self) {
+    pub(crate) async fn morning(&mut self) {
         self.hub.user.say(&self.room, "Good morning").await;
         self.home.server.start().await;
         let knows = async || is_interim(&self.home.user, &self.room).await.then_some(());
         eventually("it says that it is behind", knows).await;
     }
 
-    pub(super) fn let_the_gap_fill(&self) {
+    pub(crate) fn let_the_gap_fill(&self) {
         self.hub.gate.release();
         self.home.gate.release();
     }
@@ -89,12 +91,17 @@ async fn an_edit_of_the_evenings_levels_is_refused_however_often_it_is_repeated(
     scene.bea_is_promoted_at_night().await;
     let Scene { hub, home, room, .. } = &scene;
     let stale = scene.levels_with(&home.user, "cy").await;
-    scene.put(LEVELS, stale.clone()).await.refused(503, CATCHING_UP);
+    let edits = [stale, scene.levels_with(&home.user, "dov").await];
+    for edit in edits.clone() {
+        scene.put(LEVELS, edit).await.refused(503, CATCHING_UP);
+    }
 
     scene.let_the_gap_fill();
     until_unflagged(&home.user, room).await;
 
-    scene.put(LEVELS, stale).await.refused(409, "M_UNKNOWN");
+    for edit in edits {
+        scene.put(LEVELS, edit).await.refused(409, "M_UNKNOWN");
+    }
     scene.put(LEVELS, scene.levels_with(&home.user, "cy").await).await.ok();
     converge(&home.user, &hub.user, room).await;
     let users = &hub.user.content(room, LEVELS).await.ok()["users"];
@@ -133,7 +140,6 @@ async fn behind_a_backlog_nothing_is_granted_and_a_raid_can_still_be_stopped() {
     let message = bob.say(room, "Spam").await;
     admin.put(&format!("/rooms/{room}/redact/{}/1", escape(&message)), json!({})).await.ok();
     cy.join(room, home.name()).await;
-    admin.act(room, "kick", &cy).await.ok();
     admin.act(room, "ban", bob).await.ok();
     scene.put("m.room.join_rules", json!({ "join_rule": "invite" })).await.ok();
     scene.put("m.room.history_visibility", json!({ "history_visibility": "joined" })).await.ok();
@@ -145,15 +151,98 @@ async fn behind_a_backlog_nothing_is_granted_and_a_raid_can_still_be_stopped() {
         scene.put("m.room.join_rules", json!({ "join_rule": "public" })),
         scene.put("m.room.server_acl", json!({ "allow": ["*"] })),
         admin.act(room, "unban", &eve),
-        admin.act(room, "invite", &cy),
+        admin.act(room, "kick", &cy),
+        admin.act(room, "invite", &guest),
         admin.post(&upgrade, json!({ "new_version": "12" })),
         guest.try_join(room, home.name()),
         stranger.make_join(room, home.name()),
     );
-    for refusal in <[Answer; 8]>::from(refusals) {
+    for refusal in <[Answer; 9]>::from(refusals) {
         refusal.refused(503, CATCHING_UP);
     }
     admin.post(&format!("/rooms/{room}/leave"), json!({})).await.ok();
+}
+
+#[tokio::test]
+async fn a_ban_behind_a_backlog_counts_though_it_seems_to_repeat_one_that_the_night_has_lifted() {
+    let mut scene = Scene::new(0).await;
+    let (mal, room) = (scene.hub.server.user("mal").await, scene.room.clone());
+    scene.home.user.act(&room, "ban", &mal).await.ok();
+    scene.night_falls().await;
+    scene.hub.user.act(&room, "unban", &mal).await.ok();
+    scene.morning().await;
+
+    scene.home.user.act(&room, "ban", &mal).await.ok();
+
+    scene.let_the_gap_fill();
+    until_unflagged(&scene.home.user, &room).await;
+    let member = scene.home.user.content(&room, &format!("m.room.member/{}", mal.id)).await;
+    assert_eq!(member.text("membership"), "ban");
+}
+
+#[tokio::test]
+async fn an_upgrade_is_refused_if_the_night_has_replaced_the_room() {
+    let mut scene = Scene::new(0).await;
+    let (path, body) = (format!("/rooms/{}/upgrade", scene.room), json!({ "new_version": "12" }));
+    scene.night_falls().await;
+    scene.hub.user.post(&path, body.clone()).await.ok();
+    scene.morning().await;
+    scene.home.user.post(&path, body.clone()).await.refused(503, CATCHING_UP);
+
+    scene.let_the_gap_fill();
+    until_unflagged(&scene.home.user, &scene.room).await;
+
+    scene.home.user.post(&path, body).await.refused(409, "M_UNKNOWN");
+}
+
+#[tokio::test]
+async fn a_resident_holds_up_nothing_once_it_is_banned() {
+    let world = World::new();
+    let (mut home, (hub, gate), founder) =
+        (Server::new(&world), world.gated_wade().await, world.wade().await);
+    home.set("rooms.partial_state_wait_s", 0).start().await;
+    let ((ada, room), mia, bob) =
+        tokio::join!(public_room(&founder), hub.user("mia"), home.user("bob"));
+    promote(&ada, &room, &bob.id).await;
+    for (user, via) in [(&mia, &founder), (&bob, &hub)] {
+        user.join(&room, via.name()).await;
+        until_unflagged(user, &room).await;
+    }
+    let (resident, identity) = (Puppet::in_place_of(&world, &hub), hub.identity());
+    let pen = Pen::forging(&identity, &mia.id, &ada, &room).await.at_depth(30);
+    let withheld = pen.message("Withheld", &bob.say(&room, "Hello").await);
+    FILLING.iter().for_each(|request| gate.hold(request));
+    push(&resident, &home, &[pdu(&pen.message("Later", withheld.id().as_str()))]).await.ok();
+    let path = format!("/rooms/{room}/state/m.room.topic");
+    bob.put(&path, json!({ "topic": "Lathes" })).await.refused(503, CATCHING_UP);
+
+    bob.act(&room, "ban", &mia).await.ok();
+
+    bob.put(&path, json!({ "topic": "Lathes" })).await.ok();
+}
+
+#[tokio::test]
+async fn a_join_that_has_waited_is_not_vouched_for_by_a_room_that_the_night_took_off_the_list() {
+    let mut scene = Scene::new(100).await;
+    let cy = scene.home.server.user("cy").await;
+    let space = cy.create_public_room().await;
+    let rules = |allow| json!({ "join_rule": "restricted", "allow": allow });
+    let allow = json!([{ "type": "m.room_membership", "room_id": space }]);
+    scene.hub.user.set_state(&scene.room, "m.room.join_rules", rules(allow)).await;
+    scene.night_falls().await;
+    scene.hub.user.set_state(&scene.room, "m.room.join_rules", rules(json!([]))).await;
+    scene.morning().await;
+    let Scene { home, room, .. } = &scene;
+
+    let fill = async {
+        for _ in 0..5 {
+            home.user.say(room, "Anybody here?").await;
+        }
+        scene.let_the_gap_fill();
+    };
+    let (join, ()) = tokio::join!(cy.try_join(room, home.name()), fill);
+
+    join.refused(403, "M_FORBIDDEN");
 }
 
 #[tokio::test]
@@ -177,7 +266,7 @@ async fn a_room_that_is_behind_vouches_for_nobody_whom_the_night_has_banned() {
 }
 
 #[tokio::test]
-async fn what_a_witness_has_pushed_holds_up_changes_and_what_a_mere_member_has_pushed_does_not() {
+async fn what_a_witness_has_signed_holds_up_changes_and_what_a_mere_member_has_signed_does_not() {
     let scene = Scene::new(0).await;
     let Scene { world, hub, home, room, .. } = &scene;
     let member = Puppet::new(world).await;
@@ -192,8 +281,10 @@ async fn what_a_witness_has_pushed_holds_up_changes_and_what_a_mere_member_has_p
     // The first is near enough to be pending, and the second is spooled.
     for depth in [20, 100_000] {
         let pen = pen.clone().at_depth(depth);
-        let message = pen.message("Later", pen.message("Withheld", &last).id().as_str());
-        push(&member, &home.server, &[pdu(&message)]).await.ok();
+        for giver in [&member, &witness] {
+            let message = pen.message(giver.name(), pen.message("Withheld", &last).id().as_str());
+            push(giver, &home.server, &[pdu(&message)]).await.ok();
+        }
     }
     topic("Lathes").await.ok();
 
