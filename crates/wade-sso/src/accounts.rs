@@ -129,14 +129,23 @@ impl LinkedAccounts {
         self.accounts.check_registration_is_open().await?;
         let numbered = (2..=NAMESAKES).map(|number| format!("{name}{number}"));
         for name in [name.to_owned()].into_iter().chain(numbered) {
-            let user = match self.accounts.available(&name).await {
-                Err(refusal) if refusal.status().is_client_error() => continue,
-                outcome => outcome?,
+            let (user, is_free) = match self.accounts.available(&name).await {
+                Err(refusal) if refusal.status().is_client_error() => {
+                    let Some(user) = self.accounts.identify(&name) else { continue };
+                    (user, false)
+                }
+                outcome => (outcome?, true),
             };
             let id = user.clone();
-            match self.store.read(move |store| store.lost_name(&id)).await? {
-                None => return Ok(user),
-                Some(LostName::Linked) => {}
+            let lost = move |store: &Store| match is_free {
+                true => store.lost_name(&id),
+                false => {
+                    Ok(store.is_remade_for_unknown_owner(&id)?.then_some(LostName::OwnerUnknown))
+                }
+            };
+            match self.store.read(lost).await? {
+                None if is_free => return Ok(user),
+                None | Some(LostName::Linked) => {}
                 // It may be this person's, who would be tied to another name for good.
                 Some(LostName::OwnerUnknown) => {
                     let why = "Your name belongs to an account that was lost. Ask an admin";

@@ -82,7 +82,9 @@ impl Store {
         let row = |line: &Line| {
             params![line.0, serde_json::to_string(line).expect("entries are plain data")]
         };
-        let rows = self.lost_lines(folders)?.iter().map(row).collect();
+        let mut lines = self.lost_lines(folders)?;
+        self.place_acknowledgements(folders, &mut lines);
+        let rows = lines.iter().map(row).collect();
         batch.push_each("INSERT INTO pending_entries VALUES (?1, ?2) ON CONFLICT DO NOTHING", rows);
         Ok(())
     }

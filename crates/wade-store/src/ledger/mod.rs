@@ -38,8 +38,16 @@ pub(crate) fn next_number(last: &mut u64) -> u64 {
     *last
 }
 
-/// The accounts that it knows, each with the people whom single sign-on has let into it.
-pub(crate) type Names = HashMap<OwnedUserId, Vec<Digest>>;
+/// The accounts that it knows.
+pub(crate) type Names = HashMap<OwnedUserId, Name>;
+
+#[derive(Default)]
+pub(crate) struct Name {
+    /// Those whom single sign-on has let into it.
+    pub(crate) people: Vec<Digest>,
+    /// The number of that entry, or 0 if it is from before the ledger.
+    pub(crate) first_created: u64,
+}
 
 pub(crate) struct Ledger {
     pub(crate) folder: PathBuf,

@@ -12,7 +12,10 @@ use std::{
 use ruma::{DeviceId, UserId};
 
 use crate::{
-    Batch, Result, Store, StreamPosition, encryption::Received, ledger::file, ledger_entry::Entry,
+    Batch, Result, Store, StreamPosition,
+    encryption::Received,
+    ledger::{Line, file},
+    ledger_entry::Entry,
     value::params,
 };
 
@@ -53,6 +56,18 @@ impl Store {
         // Without them, messages only come twice.
         let runs = folders.iter().flat_map(|it| file::read(&self.file_of_runs(it)));
         Predecessors(runs.flatten().collect())
+    }
+
+    /// Has each name a run of this database, so that it can be redone without the ledgers in `folders`.
+    pub(crate) fn place_acknowledgements(&self, folders: &[PathBuf], lines: &mut [Line]) {
+        let runs = self.predecessors_in(folders);
+        for (_, entry) in lines {
+            if let Entry::Received(_, _, ends, _) = entry
+                && let Some(until) = self.last_shared_of(ends, &runs)
+            {
+                *ends = vec![(self.moment(until).run, until.0)];
+            }
+        }
     }
 
     fn file_of_runs(&self, folder: &Path) -> PathBuf {

@@ -36,13 +36,13 @@ pub enum LostName {
 
 impl Ledger {
     /// Oldest first. The others are those of every other database that the folder knows.
-    fn entries(&self, with_others: bool) -> Result<impl Iterator<Item = Entry>> {
+    fn entries(&self, with_others: bool) -> Result<Vec<Line>> {
         let files = fs::read_dir(&self.folder).into_iter().flatten().flatten().map(|it| it.path());
         let files = files.filter(|it| {
             *it == self.file
                 || with_others && it.extension().is_some_and(|it| it == file::EXTENSION)
         });
-        Ok(file::read_all(files)?.into_iter().map(|(_, entry)| entry))
+        file::read_all(files)
     }
 }
 
@@ -52,10 +52,15 @@ impl Store {
         let Some(ledger) = self.committer.ledger.get() else { return Ok(None) };
         if ledger.names.get().is_none() && self.time_since_restore()?.is_some() {
             let mut names = Names::new();
-            for entry in ledger.entries(self.began_as_a_restore()?)? {
+            for (number, entry) in ledger.entries(self.began_as_a_restore()?)? {
                 match entry {
-                    Entry::Created(user) => _ = names.entry(user).or_default(),
-                    Entry::Linked(user, person) => names.entry(user).or_default().push(person),
+                    Entry::Created(user) => {
+                        let first = &mut names.entry(user).or_default().first_created;
+                        *first = if *first == 0 { number } else { *first };
+                    }
+                    Entry::Linked(user, person) => {
+                        names.entry(user).or_default().people.push(person)
+                    }
                     _ => {}
                 }
             }
@@ -67,14 +72,30 @@ impl Store {
     /// For a user who has no account: whether the ledger knows of one that was lost.
     pub fn lost_name(&self, user: &UserId) -> Result<Option<LostName>> {
         let people = self.names_in_ledger()?.and_then(|names| names.get(user));
-        Ok(people.map(|it| if it.is_empty() { LostName::OwnerUnknown } else { LostName::Linked }))
+        Ok(people
+            .map(|it| if it.people.is_empty() { LostName::OwnerUnknown } else { LostName::Linked }))
+    }
+
+    /// For a user who has an account: whether it stands in for a lost one, and no person is known to own it.
+    pub fn is_remade_for_unknown_owner(&self, user: &UserId) -> Result<bool> {
+        let Some(name) = self.names_in_ledger()?.and_then(|it| it.get(user)) else {
+            return Ok(false);
+        };
+        let sql = "SELECT 1 FROM ledger_entries WHERE subject = ?1 AND number > ?2";
+        let subject = Entry::Created(user.into()).subject().unwrap_or_default();
+        let is_newer =
+            self.value::<i64>(sql, params![Key(&subject), name.first_created])?.is_some();
+        Ok(name.people.is_empty()
+            && name.first_created > 0
+            && is_newer
+            && self.providers_of(user)?.is_empty())
     }
 
     /// For a person who has no account by single sign-on: the one that they had in the lost time.
     pub fn lost_link(&self, provider: &str, subject: &str) -> Result<Option<OwnedUserId>> {
         let person = Digest::of_person(provider, subject);
         let mut names = self.names_in_ledger()?.into_iter().flatten();
-        Ok(names.find(|(_, people)| people.contains(&person)).map(|(user, _)| user.clone()))
+        Ok(names.find(|(_, it)| it.people.contains(&person)).map(|(user, _)| user.clone()))
     }
 
     /// For a `batch` that adds an account: locks or suspends it, if one of that name was so when it was lost.
@@ -95,7 +116,7 @@ impl Store {
             return Ok(Vec::new());
         }
         let (mut joins, mut peers) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
-        for entry in ledger.entries(self.began_as_a_restore()?)? {
+        for (_, entry) in ledger.entries(self.began_as_a_restore()?)? {
             match entry {
                 Entry::Membership(user, room, join) => drop(joins.insert((user, room), join)),
                 Entry::Peer(room, peer) => {

@@ -254,14 +254,20 @@ async fn whichever_process_starts_first_redoes_the_ledger_that_the_command_has_f
     let ada = server.user("ada").await;
     let thief = ada.on_another_device().await;
     let (cluster, url) = server.postgres().map(|(it, url)| (it, url.to_owned())).unwrap();
+    let message = json!({ "messages": { &ada.id: { "*": {} } } });
+    ada.put("/sendToDevice/org.example/1", message).await.ok();
     let dump = cluster.dump(&url).unwrap();
     thief.post("/logout", json!({})).await.ok();
+    server.crash_and_restart().await;
+    ada.get(&format!("/sync?since={}", ada.token_now().await)).await.ok();
     server.stop().await;
     cluster.sql(&url, &dump).unwrap();
 
     assert!(run(&server, "restored", &[]).contains("is trusted"));
     let other = server.second_process().started().await;
 
+    let sync = other.client().with_token(&ada.token).get("/sync").await.ok();
+    assert!(sync["to_device"]["events"][0].is_null(), "{sync}");
     for (user, status) in [(ada, 200), (thief, 401)] {
         assert_eq!(
             other.client().with_token(&user.token).get("/account/whoami").await.status,

@@ -160,6 +160,9 @@ async fn a_lost_name_that_the_ledger_knows_goes_only_to_its_owner() {
     assert_eq!(localpart(&setup.log_in("1", "countess").await), "ada");
     let page = setup.sign_on(CLIENT, json!({ "sub": "3", "preferred_username": "bob" })).await;
     page.refused(403, "an account that was lost");
+    setup.server.returning_user("bob").await;
+    let page = setup.sign_on(CLIENT, json!({ "sub": "3", "preferred_username": "bob" })).await;
+    page.refused(403, "an account that was lost");
 }
 
 #[tokio::test]
