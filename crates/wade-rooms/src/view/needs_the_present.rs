@@ -66,7 +66,8 @@ impl View {
 /// Whether `draft` is one of the [closable](crate::backlog::CLOSABLE) settings, and lets in only some of those whom `old` does.
 fn is_stricter(draft: &Draft, old: &CanonicalJsonObject) -> bool {
     if draft.kind != TimelineEventType::RoomServerAcl {
-        return strictness(&draft.kind, &draft.content) > strictness(&draft.kind, old);
+        let both = strictness(&draft.kind, &draft.content).zip(strictness(&draft.kind, old));
+        return both.is_some_and(|(new, old)| new > old);
     }
     let list = |acl: &CanonicalJsonObject, field| {
         let entries = acl.get(field).and_then(|it| it.as_array()).into_iter().flatten();
@@ -81,7 +82,7 @@ fn is_stricter(draft: &Draft, old: &CanonicalJsonObject) -> bool {
         && (allows_ips(old) || !allows_ips(new))
 }
 
-/// How far a setting keeps people out.
+/// How far a setting keeps people out. `None` for a value that we do not know.
 fn strictness(kind: &TimelineEventType, content: &CanonicalJsonObject) -> Option<usize> {
     let (field, default, order): (_, _, &[_]) = match kind {
         TimelineEventType::RoomJoinRules => (

@@ -246,6 +246,18 @@ async fn a_join_that_has_waited_is_not_vouched_for_by_a_room_that_the_night_took
 }
 
 #[tokio::test]
+async fn no_join_rule_passes_for_stricter_than_one_that_we_do_not_know() {
+    let mut scene = Scene::new(0).await;
+    scene.put("m.room.join_rules", json!({ "join_rule": "private" })).await.ok();
+    scene.night_falls().await;
+    scene.morning().await;
+
+    let opening = scene.put("m.room.join_rules", json!({ "join_rule": "public" })).await;
+
+    opening.refused(503, CATCHING_UP);
+}
+
+#[tokio::test]
 async fn a_room_that_is_behind_vouches_for_nobody_whom_the_night_has_banned() {
     let mut scene = Scene::new(0).await;
     let allow = json!([{ "type": "m.room_membership", "room_id": scene.room }]);
