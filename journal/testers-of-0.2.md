@@ -11,13 +11,16 @@ Others then had half an hour with a group of fixes. A *find* is a script that br
 | clients and bridges | 12 | Six were in bans that redact. The others are mended: [presence](bugs/presence-reached-a-stranger-through-a-partial-room.md), [a thread's count](bugs/a-thread-counted-replies-that-crossed-a-join.md), [a browser's moderators](bugs/a-browser-got-neither-members-nor-moderators.md), and [three in following an upgrade](bugs/following-an-upgrade-had-three-holes.md). |
 | the operator's tools | 10 | Five were in the export of a whole server, [which is taken out](exporting.md). [An imported room expired](bugs/an-imported-room-expired-at-once.md), [a standby kept its old settings](bugs/a-standby-took-over-with-its-old-settings.md) in two ways, and [a move brought back rooms that were left](bugs/a-move-brought-back-rooms-that-were-left.md). An export has the text of a redacted invite by email, which authorization needs, so its page says so. |
 | the first fixes | 5 | Three were caused by a fix, wholly or in part, and two were left by one. All are mended: [a state redaction](bugs/a-redaction-stayed-if-its-sender-left-before-their-ban-came.md), [an invitee's preview](bugs/a-made-up-invite-opened-a-private-summary.md), [strangers' requests](bugs/a-stranger-asking-about-a-space-stalled-all-rooms.md), [walks of spaces](bugs/old-walks-crowded-out-new-ones.md) and [an admin's level](bugs/make-admin-gave-too-little-to-upgrade.md). |
+| [the gate](one-gate.md), and [places in history](places-in-history.md) | 8 | Five were caused by the fixes. Six are mended. A server whose ban is pending is still given later events, and is not sent the receipts that it missed. |
+| [being behind](being-behind.md) | 10 | Four were caused by the fixes. [Eight are mended](bugs/the-first-wait-for-a-backlog-had-holes.md). A member can still hold up changes through a witness, and a backlog that only a member gives makes nothing wait. |
+| [the order of a restore](one-order-for-a-restore.md) | 10 | Seven were caused by the fixes. [All those are mended or undone](bugs/what-the-new-order-of-a-restore-broke.md). One older bug is mended, and two are known issues. |
 
 ## What we learned
 
 Thirteen of the first 25 finds lay in two features that no release had. Each had been built beside the engine's rules, as a second way to hide a message and a second way to move a server.
 Mending them case by case would have kept both ways, so both went.
 
-A fix is as likely to have a bug as the code that it mends. Half an hour with the first fixes gave five finds, though each fix had a test that failed without it.
+The fixes had more finds than the code that they mended: 33 in two hours, of which they had caused 19, though each had a test that failed without it. The mending of those finds has had no tester.
 
 ## Leads that nobody has traced
 
@@ -30,3 +33,10 @@ None of these has a script that repeats it. The first three are from runs under 
 - A first screen skips a redaction whose key is lacking, without `incomplete`.
 - After a restore and a kill, a client with a lost token lacked one redaction that `/messages` has.
 - When PostgreSQL lost commits while both processes ran, the standby won the lease, and a lost logout, deactivation and quarantine were not redone.
+- The only witness died in the middle of a backlog, and the flag was still up after 847 s. It should end after ten minutes.
+
+These come from reading the fixes:
+
+- One dead member and one lost event in an absence may keep older history closed for good.
+- `is_out_across_a_gap` may sign a leave for a user whose kick was overturned.
+- `lost_link` picks either name if one person is linked to two that were lost.
