@@ -10,7 +10,7 @@ A whole run has both stores, the stories and the tests against other programs.
 | `e546351d` | 8 cores, 36 minutes | 3,423 | 0 | |
 | `5f1ed377` | 8 cores, ended early for newer code | about 1,000 | 0 | |
 | `ee9ea74d` | 8 cores, ended by mistake; then the new tests on four more | 107 and 581 | 0 | |
-| `e15884bf` | CI, beside other builds | all | 7 | [Four causes](#the-first-run-of-the-merged-fixes), none of them chance alone |
+| `e15884bf` | CI, beside other builds | all | 7 | [Four causes](#the-first-run-of-the-merged-fixes), each of which showed in every run of its test |
 
 ## Five that failed by chance
 
@@ -49,6 +49,6 @@ which counts only within one session where the kernel has `sched_autogroup` on.
 
 ## What is still at risk
 
-- Ten tests have a limit of 15 s and share their cores: eight in `waiting::joins`, and two in `joining::leaving`. So do a few others. None has been seen to fail.
+- About a dozen tests have a limit of 15 s and share their cores, most of them in `waiting::joins` and `joining::leaving`. None has been seen to fail.
 - The harness gives up a wait after 120 s. Among the long tests, the longest single waits took 69 to 76 s, all for timers of the server. One more step of a back-off would fail them.
 - `sees` reads only timelines. An event that a notice of late messages cuts off is in none.
