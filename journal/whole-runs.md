@@ -47,6 +47,9 @@ The scenario `smoke` broke `join` in that run, with 3.7 s. Its servers were shor
 which counts only within one session where the kernel has `sched_autogroup` on.
 `wild-short` broke it too, for [a bug in the server](bugs/servers-that-a-resident-left-out-of-a-private-room-heard-late.md).
 
+In the next run, of `cff28c8b`, `what_a_dead_server_told_only_wade_or_only_synapse_reaches_the_other` failed. Its first wait was for the last of 70 events, so it spanned our rounds of repair and all of Synapse's work.
+Synapse took over 2 s for each on crowded cores, and was still going on after 120 s. The test now waits for them in order.
+
 ## What is still at risk
 
 - About a dozen tests have a limit of 15 s and share their cores, most of them in `waiting::joins` and `joining::leaving`. None has been seen to fail.

@@ -48,7 +48,8 @@ async fn what_a_dead_server_told_only_wade_or_only_synapse_reaches_the_other() {
     gets(&ada, &said[69]).await;
     one.kill();
 
-    for event in said.iter().rev() {
+    // Synapse takes them one by one, so no wait is for more than one.
+    for event in &said {
         gets(&sam, event).await;
     }
     let has_all = async || (ada.history(room).await.len() == 71).then_some(());
