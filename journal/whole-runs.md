@@ -10,7 +10,7 @@ A whole run has both stores, the stories and the tests against other programs.
 | `e546351d` | 8 cores, 36 minutes | 3,423 | 0 | |
 | `5f1ed377` | 8 cores, ended early for newer code | about 1,000 | 0 | |
 | `ee9ea74d` | 8 cores, ended by mistake; then the new tests on four more | 107 and 581 | 0 | |
-| `e15884bf` | CI, beside other builds | all | 7 | [Four causes](#the-first-run-of-the-merged-fixes), none of them chance alone |
+| `e15884bf` | CI, beside other builds | all | 7 | [Four causes](#the-first-run-of-the-merged-fixes), each of which showed in every run of its test |
 
 ## Five that failed by chance
 
@@ -47,8 +47,11 @@ The scenario `smoke` broke `join` in that run, with 3.7 s. Its servers were shor
 which counts only within one session where the kernel has `sched_autogroup` on.
 `wild-short` broke it too, for [a bug in the server](bugs/servers-that-a-resident-left-out-of-a-private-room-heard-late.md).
 
+In the next run, of `cff28c8b`, `what_a_dead_server_told_only_wade_or_only_synapse_reaches_the_other` failed. Its first wait was for the last of 70 events, so it spanned our rounds of repair and all of Synapse's work.
+Synapse took over 2 s for each on crowded cores, and was still going on after 120 s. The test now waits for them in order.
+
 ## What is still at risk
 
-- Ten tests have a limit of 15 s and share their cores: eight in `waiting::joins`, and two in `joining::leaving`. So do a few others. None has been seen to fail.
+- About a dozen tests have a limit of 15 s and share their cores, most of them in `waiting::joins` and `joining::leaving`. None has been seen to fail.
 - The harness gives up a wait after 120 s. Among the long tests, the longest single waits took 69 to 76 s, all for timers of the server. One more step of a back-off would fail them.
 - `sees` reads only timelines. An event that a notice of late messages cuts off is in none.
