@@ -20,12 +20,12 @@ const KNOWN_FAILURES: &[KnownFailure] = &[
         issue: "That is so even if history is shared",
     },
     KnownFailure {
-        seed: 219,
-        words: "since only one has applied its redaction",
-        issue: "A state event is redacted on some servers only",
+        seed: 284,
+        words: "behind a lost parent, though history is shared",
+        issue: "That is so even if history is shared",
     },
     KnownFailure {
-        seed: 284,
+        seed: 294,
         words: "behind a lost parent, though history is shared",
         issue: "That is so even if history is shared",
     },
