@@ -50,6 +50,9 @@ which counts only within one session where the kernel has `sched_autogroup` on.
 In the next run, of `cff28c8b`, `what_a_dead_server_told_only_wade_or_only_synapse_reaches_the_other` failed. Its first wait was for the last of 70 events, so it spanned our rounds of repair and all of Synapse's work.
 Synapse took over 2 s for each on crowded cores, and was still going on after 120 s. The test now waits for them in order.
 
+The story `a_join_through_a_second_resident_undoes_no_kick` failed in that run too. It needs a kick to be made, and to reach the second resident, within the second after which the joiner turns there.
+The first resident's log shows a fork afterwards, so the second join had crossed the kick, which no joiner can know. The story races a timer of the server, and now has cores of its own.
+
 ## What is still at risk
 
 - About a dozen tests have a limit of 15 s and share their cores, most of them in `waiting::joins` and `joining::leaving`. None has been seen to fail.

@@ -69,6 +69,7 @@ const TIMED: &[&str] = &[
     "settings_follow_into_a_room_that_is_created_with_a_predecessor_despite_a_crash",
     "waiting::refusals::",
     // These stories do a minute's work within their limit, or race a server's timer.
+    "a_join_through_a_second_resident_undoes_no_kick",
     "a_message_beside_a_join_that_lost_is_shown_after_a_rejoin",
     "a_state_with_very_many_keyless_events_is_used",
     "rooms_that_are_read_do_not_cut_another_rooms_count",
