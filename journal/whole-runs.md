@@ -11,6 +11,7 @@ A whole run has both stores, the stories and the tests against other programs.
 | `5f1ed377` | 8 cores, ended early for newer code | about 1,000 | 0 | |
 | `ee9ea74d` | 8 cores, ended by mistake; then the new tests on four more | 107 and 581 | 0 | |
 | `e15884bf` | CI, beside other builds | all | 7 | [Four causes](#the-first-run-of-the-merged-fixes), each of which showed in every run of its test |
+| `cff28c8b` | CI, beside other tests at a load of up to 350 | all | 2 | A wait for Synapse, and a story that races a timer, both [below](#the-first-run-of-the-merged-fixes) |
 
 ## Five that failed by chance
 
