@@ -32,7 +32,7 @@ We built the obvious cure. The message went whole to any member if history was s
 But three tests of the engine failed, and they are right. In `a_message_behind_a_stricter_setting_that_we_lack_is_not_given_to_a_later_server` the lost parent *is* the stricter setting, and we hold the same bytes as if it were a message.
 So the cure trades a loss for a leak that had been [mended](giving-on-a-guess.md), and we took it out again. The simulator would not have shown that leak, which `LostParent` excuses.
 
-It stays an open bug, `WithheldThoughShared`, and fails its seeds. Two cures are untried: to give the message once its own author has denied having the parent, and an answer that gives its parents and is never shown.
+It stayed an open bug, `WithheldThoughShared`, and failed its seeds, until we had shown that [no cure can give the content](a-message-behind-a-lost-parent.md).
 
 ## Two seeds that were put down to the check
 

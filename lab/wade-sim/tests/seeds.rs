@@ -3,33 +3,7 @@
 use std::{collections::BTreeMap, process::Command};
 
 /// Those of the usual seeds that meet an open bug on this build. Each must fail in just that way.
-const KNOWN_FAILURES: &[KnownFailure] = &[
-    KnownFailure {
-        seed: 64,
-        words: "behind a lost parent, though history is shared",
-        issue: "That is so even if history is shared",
-    },
-    KnownFailure {
-        seed: 87,
-        words: "behind a lost parent, though history is shared",
-        issue: "That is so even if history is shared",
-    },
-    KnownFailure {
-        seed: 89,
-        words: "behind a lost parent, though history is shared",
-        issue: "That is so even if history is shared",
-    },
-    KnownFailure {
-        seed: 284,
-        words: "behind a lost parent, though history is shared",
-        issue: "That is so even if history is shared",
-    },
-    KnownFailure {
-        seed: 294,
-        words: "behind a lost parent, though history is shared",
-        issue: "That is so even if history is shared",
-    },
-];
+const KNOWN_FAILURES: &[KnownFailure] = &[];
 
 struct KnownFailure {
     seed: u64,

@@ -3,4 +3,5 @@
 
 mod costs;
 mod leaks;
+mod losses;
 mod waits;

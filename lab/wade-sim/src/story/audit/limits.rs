@@ -36,6 +36,8 @@ pub(super) enum Limit {
     LostParent,
     /// History is not shared, and a destroyed parent hides whether a message follows a server's join.
     JoinBehindLostParent,
+    /// The same where history is shared, which no server can tell: the destroyed parent may be a stricter setting.
+    SettingBehindLostParent,
     /// A server sent its own message to one whose removal a liar had hidden, and the liar may read it.
     HiddenRemoval,
     /// A message came while its sender's join had lost, and so soft-failed.

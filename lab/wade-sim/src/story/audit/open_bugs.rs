@@ -14,8 +14,6 @@ pub(super) enum OpenBug {
     ProvisionalState,
     /// A redaction of a state event applies on some servers only.
     UnevenRedaction,
-    /// A member lacks a message of shared history, since a destroyed parent hides whether it follows that server's join.
-    WithheldThoughShared,
 }
 
 impl OpenBug {
@@ -24,7 +22,6 @@ impl OpenBug {
             Self::FalseState => "on a state that a peer had lied about",
             Self::ProvisionalState => "by the partial state of its sender's server",
             Self::UnevenRedaction => "since only one has applied its redaction",
-            Self::WithheldThoughShared => "behind a lost parent, though history is shared",
         }
     }
 

@@ -10,7 +10,6 @@ use wade_lab_check::history::Id;
 use super::{
     limits::{Limit, may_be_unshared, may_precede_entry},
     members::Room,
-    open_bugs::OpenBug,
     record::{Entry, Fate, Holding, Record},
 };
 use crate::{
@@ -114,12 +113,13 @@ pub(super) async fn check_held<'a>(
         let repairs = |&(&host, _): &(&Host, _)| world.servers[host].manner != Manner::Passive;
         let best = holders.iter().filter(repairs).map(|(_, &holding)| holding).max();
         if holders.get(&host).copied() < best.or(Some(Holding::Pending)) {
-            let lack =
-                format!("saved: s{host} lacks {pdu}, which is {fate:?} and held by {holders:?}");
-            ensure!(may_precede_entry(record, host, pdu)?, lack);
+            ensure!(
+                may_precede_entry(record, host, pdu)?,
+                "saved: s{host} lacks {pdu}, which is {fate:?} and held by {holders:?}"
+            );
             match may_be_unshared(record, pdu)? {
                 true => Limit::JoinBehindLostParent.count(world),
-                false => OpenBug::WithheldThoughShared.note(world, lack),
+                false => Limit::SettingBehindLostParent.count(world),
             }
             continue;
         }
