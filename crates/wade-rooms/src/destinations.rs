@@ -56,13 +56,16 @@ impl Destinations {
         self.0.get(server)?.iter().map(clip).find(|range| !range.is_empty())
     }
 
-    /// Entitles a server that is not in the room to `span`, and gives all of its spans.
+    /// Entitles a server to `span` as well, and gives all of its spans.
     pub(crate) fn grant(&mut self, server: &ServerName, mut span: Span) -> &[Span] {
         let spans = self.0.entry(server.to_owned()).or_default();
-        while let Some(last) = spans.pop_if(|last| last.end.is_none_or(|end| end >= span.start)) {
-            span.start = span.start.min(last.start);
+        let first = spans.partition_point(|it| it.end.is_some_and(|end| end < span.start));
+        let end = spans.partition_point(|it| span.end.is_none_or(|end| it.start <= end));
+        for touched in spans.drain(first..end) {
+            span.start = span.start.min(touched.start);
+            span.end = span.end.zip(touched.end).map(|(one, other)| one.max(other));
         }
-        spans.push(span);
+        spans.insert(first, span);
         spans
     }
 

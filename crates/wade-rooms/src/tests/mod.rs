@@ -50,6 +50,7 @@ mod kicks;
 mod kicks_across_a_gap;
 mod known_issues;
 mod late_boundary_events;
+mod late_members;
 mod latecomers;
 mod later_servers;
 mod long_gaps;

@@ -43,6 +43,17 @@ impl Store {
         self.values(sql, params![room.key(range.start.0), room.key(range.end.0)])
     }
 
+    /// The last place of `event`. It costs time in proportion to what has been queued since.
+    pub fn place_in_outbox(
+        &self,
+        room: RoomNumber,
+        event: EventIndex,
+    ) -> Result<Option<OutboxIndex>> {
+        let sql = "SELECT key - ?1 FROM outbox WHERE key >= ?1 AND key < ?2 AND event = ?3
+                   ORDER BY key DESC LIMIT 1";
+        self.value(sql, params![room.keys().start, room.keys().end, event])
+    }
+
     pub fn destinations(&self, room: RoomNumber) -> Result<Vec<(OwnedServerName, Vec<Span>)>> {
         let rows =
             self.rows("SELECT server_name, spans FROM audience WHERE room = ?1", params![room])?;

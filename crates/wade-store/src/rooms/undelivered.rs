@@ -55,7 +55,8 @@ impl Store {
             let Some(record) = self.membership(&user, room)? else { continue };
             let Some((ended, outside)) = record.event_id.zip(record.outside) else { continue };
             let Some(hash) = EventHash::parse(ended.as_str()) else { continue };
-            let Some(place) = self.place_in_outbox(number, hash)? else { continue };
+            let Some(event) = self.index_of(number, hash)? else { continue };
+            let Some(place) = self.place_in_outbox(number, event)? else { continue };
             let with_cursor = entitled_to(place, &destinations)
                 .map(|peer| (unconfirmed.get(peer).or(taken.get(peer)), peer));
             let mut behind =
@@ -82,13 +83,6 @@ impl Store {
             }
         }
         Ok(leaves)
-    }
-
-    fn place_in_outbox(&self, room: RoomNumber, event: EventHash) -> Result<Option<OutboxIndex>> {
-        let Some(event) = self.index_of(room, event)? else { return Ok(None) };
-        let sql = "SELECT key - ?1 FROM outbox WHERE key >= ?1 AND key < ?2 AND event = ?3
-                   ORDER BY key DESC LIMIT 1";
-        self.value(sql, params![room.keys().start, room.keys().end, event])
     }
 }
 

@@ -264,6 +264,9 @@ impl Engine {
             self.timeline().reconcile(event, Finding::Verdict { verdict, earlier })?;
         }
         self.base.keep_if_one_peer_rejects(event)?;
+        if let Some(old) = meta.under_full_state.filter(|_| verdict == Verdict::Accepted) {
+            self.outbox().add_late_members(event, old.before, before)?;
+        }
         if (earlier, verdict) == (Some(Verdict::Accepted), Verdict::Rejected) {
             // It is no longer a head, and what follows it may well be rejected too.
             let server = Prefix::server(event.sender().server_name());

@@ -447,7 +447,7 @@ impl Dispatch<'_> {
 
     /// A peer's list may name a server too long to have a member. PostgreSQL could not index it,
     /// and would refuse the whole room's commit.
-    fn entitle(&mut self, server: &ServerName, span: Span) {
+    pub(super) fn entitle(&mut self, server: &ServerName, span: Span) {
         if server != self.base.identity.server_name && server.as_str().len() <= ID_MAX_BYTES {
             if span.end.is_none() {
                 self.own.removals.end(server);

@@ -10,6 +10,7 @@ mod exits;
 mod holds;
 mod hole_search;
 mod kicks;
+mod late_members;
 mod lost_joins;
 mod lost_removals;
 mod memberships;
