@@ -1,4 +1,4 @@
-# A sleeping device gets a message twice after a restore
+# A sleeping device got a message twice after a restore
 
 **Found by** a tester.
 
@@ -6,8 +6,11 @@
 
 **The cause.** A lost token acknowledges nothing, and the ledger notes an acknowledgement only at the next sync.
 
-**The fix.** None yet. We let a lost token acknowledge what both histories share, and had it name the first message that it left out. A tester then lost 50 of 150 messages in two ways: with a token of 74815e76, which names none, and with two syncs at once, one of which finds the rest postponed already. A loss is worse than a repeat, so that is undone. A token would have to name the last message that came with it.
+**What failed.** We let a lost token acknowledge what both histories share, and had it name the first message that it left out. A tester then lost 50 of 150 messages in two ways: with a token of 74815e76, which names none, and with two syncs at once, one of which finds the rest postponed already.
 
-**The test.** `a_token_that_was_lost_with_a_disk_acknowledges_just_what_came_with_it` is expected to fail.
+**The fix.** A token names the last message that came with it, so one that names none acknowledges nothing. A lost token acknowledges the messages up to that number which are from before the two histories parted.
+Numbers are given again after a restore, so that point must be exact. It follows from the runs that the database or the ledger knows, and never from the estimate by which rooms are synced again. If it is unknown, the messages come twice.
 
-**The cost.** None.
+**The tests.** Those in `encryption/lost_syncs.rs`.
+
+**The cost.** A few bytes in each token that comes with messages. A sync with such a lost token reads the ledger's small file of runs.

@@ -33,7 +33,7 @@ pub use self::{
         SignatureFailures, SignedObjects, UserDevices,
     },
     one_time_keys::{ClaimAnswer, Claims, KeyStock, OneTimeKeys},
-    to_device::{ToDevice, remember_imported_message},
+    to_device::{Handover, ToDevice, remember_imported_message},
 };
 
 /// The parts of this crate, each of which is cheap to clone.

@@ -43,14 +43,12 @@ impl Since {
         let mut next = || loss.next()?.parse().ok();
         let earlier =
             next().zip(next()).map(|(shared, time)| Loss { shared: StreamPosition(shared), time });
-        if let Some(Token::Stream(moment, _)) = Token::read(text)
-            && !store.has_seen(moment)
-        {
+        if let Some(moment) = Token::lost_moment(text, store) {
             store.suspect_loss();
             let mut loss = store.loss_of(moment);
             // A room may still be held back from the client since the earlier loss.
             loss.shared = earlier.map_or(loss.shared, |earlier| earlier.shared.min(loss.shared));
-            let (token, unsent) = (shared(loss, store), Unsent::default());
+            let (token, unsent) = (shared(loss, store), unsent.after_loss(moment));
             let lazy_until = lazy_until.min(Some(loss.shared));
             let (loss, latest_lost_date) = (Some(loss), latest_date);
             return Ok(Some(Self {

@@ -71,6 +71,12 @@ impl Token {
         Ok(Some(token))
     }
 
+    /// The moment of the sync's token in `text`, if that was lost with a disk.
+    pub(crate) fn lost_moment(text: &str, store: &Store) -> Option<Moment> {
+        let Self::Stream(moment, _) = Self::read(text)? else { return None };
+        (!store.has_seen(moment)).then_some(moment)
+    }
+
     pub(super) fn read(text: &str) -> Option<Self> {
         let (kind, numbers) = text.split_at_checked(1)?;
         let numbers: Vec<u64> =

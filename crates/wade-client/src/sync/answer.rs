@@ -10,7 +10,6 @@ use wade_rooms::Result;
 use wade_store::{
     Store,
     change_index::{Kind, Kinds},
-    encryption::Received,
 };
 
 use super::{
@@ -67,11 +66,7 @@ pub(super) fn answer(
         (false, true) => PartialRooms::NewlyShown,
         (_, false) => PartialRooms::Hidden,
     };
-    let received = Received {
-        until: ask.acknowledged().unwrap_or_default(),
-        unsent_from: ask.unsent.to_device_from,
-        imported_until: ask.unsent.imported_after,
-    };
+    let received = ask.unsent.received(ask.acknowledged().unwrap_or_default());
     let to_device = sources.encryption.to_device(snapshot, &ask.session, received)?;
     let since_now = Since {
         token: Token::Stream(snapshot.now, snapshot.cursor.memory),
@@ -83,8 +78,7 @@ pub(super) fn answer(
         unsent: Unsent {
             memberships_after: since.filter(|_| owes_memberships),
             receipts_after: receipts.unsent_after(),
-            to_device_from: to_device.unsent_from,
-            ..Unsent::default()
+            ..to_device.unsent
         },
     };
     Ok(Response {

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use serde_json::value::RawValue;
 use wade_encryption::{
-    DeviceListChanges, DeviceLists, Encryption, KeyStock, OneTimeKeys, PartialRooms, ToDevice,
-    Window,
+    DeviceListChanges, DeviceLists, Encryption, Handover, KeyStock, OneTimeKeys, PartialRooms,
+    ToDevice, Window,
 };
 use wade_poll::Snapshot;
 use wade_rooms::Result;
@@ -16,7 +16,7 @@ use wade_store::{
     encryption::Received,
 };
 
-use crate::session::Session;
+use crate::{reading::Unsent, session::Session};
 
 pub(crate) struct EncryptionSync {
     device_lists: DeviceLists,
@@ -27,8 +27,9 @@ pub(crate) struct EncryptionSync {
 #[derive(Serialize)]
 pub(super) struct ToDeviceSection {
     pub events: Vec<Box<RawValue>>,
+    /// For the end of the device's next token.
     #[serde(skip)]
-    pub unsent_from: Option<u64>,
+    pub unsent: Unsent,
 }
 
 /// The counts are in every answer, because some clients take a missing one for zero.
@@ -46,7 +47,7 @@ impl EncryptionSync {
     }
 
     /// The messages after those that were `received`. The device's next token must have the snapshot's
-    /// position, and the section's `unsent_from`.
+    /// position, and the section's `unsent`.
     pub(super) fn to_device(
         &self,
         snapshot: &Snapshot,
@@ -54,10 +55,12 @@ impl EncryptionSync {
         received: Received,
     ) -> Result<ToDeviceSection> {
         let device = (&*session.user_id, &*session.device_id);
-        let (mut events, unsent_from) =
+        let Handover { mut events, last, unsent_from } =
             self.to_device.messages(device, received, snapshot.now.position)?;
         events.retain(|event| !session.servers.denies_sender_of(event.get()));
-        Ok(ToDeviceSection { events, unsent_from })
+        let unsent =
+            Unsent { to_device_from: unsent_from, last_to_device: last, ..Unsent::default() };
+        Ok(ToDeviceSection { events, unsent })
     }
 
     pub(super) fn keys(

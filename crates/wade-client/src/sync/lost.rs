@@ -109,7 +109,7 @@ impl Ask {
         self.after_loss.is_some_and(|since| since.is_lost)
     }
 
-    /// A lost token acknowledges nothing.
+    /// A lost token acknowledges nothing by its position.
     pub(super) fn acknowledged(&self) -> Option<StreamPosition> {
         self.position().filter(|_| !self.is_lost())
     }

@@ -2,7 +2,8 @@
 //!
 //! A sync at some position has every message up to that position, so its token acknowledges exactly
 //! those. If they are too many for one answer, the rest are first moved to a later position. The
-//! token thus needs no part of its own for them, unless the disk is too full for that move.
+//! token thus needs no part of its own for them, unless the disk is too full for that move, or goes back
+//! to before it. For that, a token names the last message that came with it.
 
 use ruma::{DeviceId, UserId};
 use serde_json::value::RawValue;
@@ -14,20 +15,30 @@ use super::ToDevice;
 /// How many messages, and how many bytes of them, one sync has when the rest cannot be moved.
 const MOST_ON_A_FULL_DISK: (u32, u64) = (100_000, 32 << 20);
 
+/// What one sync gives a device.
+#[derive(Default)]
+pub struct Handover {
+    pub events: Vec<Box<RawValue>>,
+    /// The number of the last of them.
+    pub last: Option<u64>,
+    /// The number of the first message that the sync's token must not acknowledge, if there is one.
+    pub unsent_from: Option<u64>,
+}
+
 impl ToDevice {
-    /// The messages for a sync at `until`, and the number of the first that its token must not
-    /// acknowledge, if there is one. Those that were `received` are removed. This blocks.
+    /// The messages for a sync at `until`. Those that were `received` are removed. This blocks.
     pub fn messages(
         &self,
         (user, device): (&UserId, &DeviceId),
         received: Received,
         until: StreamPosition,
-    ) -> Result<(Vec<Box<RawValue>>, Option<u64>)> {
+    ) -> Result<Handover> {
         let (store, mut unsent_from) = (&self.store, None);
         let oldest = self
             .oldest
             .get(store, (user, device).into(), || store.oldest_to_device(user, device))?;
-        let Some(oldest) = oldest else { return Ok((Vec::new(), None)) };
+        let Some(oldest) = oldest else { return Ok(Handover::default()) };
+        let received = store.place_lost_sync(received);
         let imported = match received.imported_until {
             Some(number) if store.has_imported_to_device(user, device, number)? => Some(number),
             _ => None,
@@ -64,7 +75,9 @@ impl ToDevice {
             }
         }
         messages.retain(|message| message.position <= until);
+        let last = messages.last().map(|message| message.number);
         let events = messages.into_iter().map(|message| RawValue::from_string(message.json));
-        Ok((events.collect::<Result<_, _>>().map_err(Error::damaged)?, unsent_from))
+        let events = events.collect::<Result<_, _>>().map_err(Error::damaged)?;
+        Ok(Handover { events, last, unsent_from })
     }
 }

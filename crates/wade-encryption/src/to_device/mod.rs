@@ -20,6 +20,7 @@ use wade_limits::{Exceeded, RateLimiter, RateLimits, encryption as limits};
 use wade_store::{Batch, Store, StreamPosition, change_index::Kind};
 
 use self::deposits::{Deposits, Messages, STRANGER, deposits};
+pub use self::inbox::Handover;
 use crate::{checks, device_lists::no_such_device, memo::Memo, peers::Peers};
 
 /// The source under which earlier builds kept the message IDs of all strangers.

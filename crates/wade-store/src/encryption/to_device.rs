@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use ruma::{DeviceId, OwnedDeviceId, OwnedUserId, UserId};
 use sha2::{Digest, Sha256};
 
-use crate::{Batch, Result, Store, StreamPosition, Value, change_index::Kind, value::params};
+use crate::{
+    Batch, Moment, Result, Store, StreamPosition, Value, change_index::Kind, value::params,
+};
 
 /// A page takes no further message once it has this much.
 const PAGE_BYTES: u64 = 2 << 20;
@@ -19,6 +21,7 @@ const IMPORTED: &str = "imported with its number";
 
 #[derive(Clone, Debug)]
 pub struct ToDevice {
+    pub number: u64,
     /// It belongs to the first sync at or after this position.
     pub position: StreamPosition,
     pub json: String,
@@ -32,6 +35,8 @@ pub struct Received {
     pub unsent_from: Option<u64>,
     /// How far it had come in Synapse's stream, if its token is from before an import.
     pub imported_until: Option<u64>,
+    /// The moment of a sync that was lost with a disk, and the number of the last message that came with it.
+    pub in_lost_sync: Option<(Moment, u64)>,
 }
 
 impl From<StreamPosition> for Received {
@@ -167,7 +172,7 @@ impl Store {
         for (number, own_position, json) in rows {
             position = position.max(own_position);
             match json.filter(|_| page.len() < limit as usize) {
-                Some(json) => page.push(ToDevice { position, json }),
+                Some(json) => page.push(ToDevice { number, position, json }),
                 None => return Ok((page, Some((number, position)))),
             }
         }

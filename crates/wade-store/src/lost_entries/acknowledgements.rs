@@ -42,6 +42,16 @@ impl Store {
         Ok(())
     }
 
+    /// What a lost sync acknowledges of this database's messages. Any that is not surely from the history
+    /// which both share stays, since a message's number is given again after a restore. This blocks.
+    pub fn place_lost_sync(&self, received: Received) -> Received {
+        let Some((lost, last)) = received.in_lost_sync else { return received };
+        let folders = Vec::from_iter(self.committer.ledger.get().map(|it| it.folder.clone()));
+        let ends = [(lost.run, lost.position.0)];
+        let until = self.last_shared_of(&ends, &self.predecessors_in(&folders));
+        Received { unsent_from: Some(last + 1), ..until.unwrap_or_default().into() }
+    }
+
     /// Adds the runs that the ledger in `folder` lacks. Like acknowledgements, they are not worth a sync.
     pub(super) fn note_runs_in(&self, folder: &Path) -> io::Result<()> {
         let file = self.file_of_runs(folder);

@@ -20,7 +20,7 @@ use super::{
     request::Extension,
 };
 use crate::{
-    reading::{ClientEvent, Token, Unsent},
+    reading::{ClientEvent, Token},
     sync::{
         account_data::AccountDataUpdate,
         encryption::{KeysSection, ToDeviceSection},
@@ -85,13 +85,12 @@ impl Extensions {
         let (asked, session) = (&request.body.extensions, &request.session);
         let mut all = Self::default();
         if asked.to_device.is_enabled() {
-            let ToDeviceSection { events, unsent_from } = sources.encryption.to_device(
+            let ToDeviceSection { events, unsent } = sources.encryption.to_device(
                 snapshot,
                 session,
                 request.to_device_since.unwrap_or_default(),
             )?;
             let token = Token::Stream(snapshot.now, MemoryPosition::default());
-            let unsent = Unsent { to_device_from: unsent_from, ..Unsent::default() };
             let next_batch = format!("{token}{unsent}");
             all.to_device = Some(ToDevice { next_batch, events });
         }

@@ -117,8 +117,7 @@ impl Request {
         let body: Body = incoming.json()?;
         body.require_within_limits()?;
         let pos = params.pos.map(|pos| Pos::parse(&pos, store)).transpose()?;
-        // A token that we do not know acknowledges nothing. The client keeps this one for ever, so
-        // refusing it would lock the device out.
+        // The client keeps this token for ever, so refusing one that we do not know would lock the device out.
         let (text, unsent) =
             Unsent::split_off(body.extensions.to_device.since.as_deref().unwrap_or_default());
         let to_device =
@@ -127,7 +126,10 @@ impl Request {
         let to_device_since = match text.parse() {
             // Synapse's token is a bare number.
             Ok(number) => Some(Received { imported_until: Some(number), ..Received::default() }),
-            Err(_) => until.map(|it| Received { unsent_from: unsent.to_device_from, ..it.into() }),
+            Err(_) => match Token::lost_moment(text, store) {
+                Some(lost) => Some(unsent.after_loss(lost).received(Default::default())),
+                None => until.map(|it| unsent.received(it)),
+            },
         };
         let timeout = params.timeout.filter(|_| pos.is_some()).unwrap_or(0);
         Ok(Self {

@@ -5,6 +5,7 @@ mod cross_signing;
 mod device_lists;
 mod keys;
 mod lost_disks;
+mod lost_syncs;
 mod to_device;
 
 use ruma::{

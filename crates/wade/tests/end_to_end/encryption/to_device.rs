@@ -5,7 +5,6 @@ use serde_json::{Value, json};
 use wade_limits::{encryption::STRANGERS_WITH_TO_DEVICE_IDS, users};
 
 use super::{Syncs, encrypted_room, push_edu, upload_device_keys};
-use crate::disks::backups::{back_up, restore};
 use crate::harness::{Answer, PASSWORD, Puppet, Server, User, World, eventually, texts};
 
 async fn send_as(
@@ -19,7 +18,7 @@ async fn send_as(
     from.put(&format!("/sendToDevice/test/{transaction}"), messages).await
 }
 
-async fn send(from: &User, to: &User, text: &str) {
+pub(super) async fn send(from: &User, to: &User, text: &str) {
     send_as(from, TransactionId::new().as_str(), to, &to.device_id, json!({ "text": text }))
         .await
         .ok();
@@ -526,30 +525,5 @@ async fn each_user_of_a_huge_edu_gets_their_key_once_though_it_is_repeated() {
 
     for (user, key) in [(&bob, "bob"), (&cy, "cy"), (&zoe, "zoe")] {
         assert_eq!(drained(user).await, [key]);
-    }
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: messages come again")]
-async fn a_token_that_was_lost_with_a_disk_acknowledges_just_what_came_with_it() {
-    let world = World::on_sqlite();
-    let mut server = world.wade().await;
-    let (ada, bob) = (server.user("ada").await, server.user("bob").await);
-    let (mut syncs, all) =
-        (Syncs::from_now(&bob).await, Vec::from_iter((0..130).map(|it| it.to_string())));
-    for text in &all {
-        send(&ada, &bob, text).await;
-    }
-    let backup = back_up(&world, &server);
-    ada.create_public_room().await;
-    assert_eq!(texts(&syncs.next().await["to_device"]["events"], "/content/text"), all[..100]);
-
-    restore(&mut server, &backup);
-    server.start().await;
-
-    for _ in 0..2 {
-        let sync = bob.sync(Some(&syncs.since)).await;
-        let page = texts(&sync["to_device"]["events"], "/content/text");
-        assert!(page == all[100..], "known issue: messages come again");
     }
 }
