@@ -23,8 +23,8 @@ pub use self::{
     disk::{DiskCopy, DiskModel, Fsync, Lost, Unsynced, copy_folder, folder_bytes},
     machine::Machine,
     network::{
-        Channel, Cut, Host, HostId, HostKind, Link, Network, Partition, Plan, Switchboard, Traffic,
-        run_relay,
+        Channel, Cut, Host, HostId, HostKind, Lag, Link, Network, Partition, Plan, Switchboard,
+        Traffic, run_relay,
     },
     process::{Process, Usage},
     server::{Limits, Server, ServerSpec, Status, answers},

@@ -5,6 +5,7 @@
 
 mod bundle;
 mod end;
+mod lag;
 mod meter;
 mod pipe;
 mod plan;
@@ -31,6 +32,7 @@ use tokio::{task::spawn_blocking, time::Instant};
 
 pub use self::{
     bundle::Channel,
+    lag::Lag,
     plan::{Host, HostId, HostKind, Link, Plan},
     relay::run_relay,
     switchboard::Switchboard,

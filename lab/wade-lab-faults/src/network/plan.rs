@@ -41,6 +41,9 @@ pub enum HostKind {
     Real,
     /// Lives in the lab, and has its connections from the [`Switchboard`](crate::Switchboard).
     StandIn,
+    /// A stand-in that everybody asks for keys. It has a relay and a thread to itself, so that its
+    /// work holds up no other, and theirs does not hold it up.
+    Notary,
 }
 
 /// A server, real or stand-in, as the network sees it.
@@ -86,9 +89,15 @@ const STAND_INS_PER_RELAY: usize = 300;
 const RELAYS_PER_HOST: usize = 16;
 
 impl Plan {
-    /// How many relay processes each machine needs if every server calls every other. Fewer are
-    /// cheaper, since each then wakes for more at a time.
+    /// How many relay processes each machine runs. A notary's is the last.
     pub fn relays(&self) -> usize {
+        let has_notary = self.hosts.iter().any(|host| host.kind == HostKind::Notary);
+        self.shared_relays() + usize::from(has_notary)
+    }
+
+    /// How many each machine needs if every server calls every other. Fewer are cheaper, since each
+    /// then wakes for more at a time.
+    pub(super) fn shared_relays(&self) -> usize {
         let count = |kind| self.hosts.iter().filter(|host| host.kind == kind).count();
         let (real, stand_ins) = (count(HostKind::Real), count(HostKind::StandIn));
         let real_on = |machine| {
@@ -106,17 +115,21 @@ impl Plan {
     }
 
     /// The one relay that a stand-in's connections all pass, on any machine.
-    pub(super) fn relay_of(&self, stand_in: HostId, relays: usize) -> usize {
-        // Hosts are dealt to machines in turn.
-        stand_in.0 / self.machines.len().max(1) % relays
+    pub(super) fn relay_of(&self, stand_in: HostId, shared_relays: usize) -> usize {
+        match self.hosts[stand_in.0].kind {
+            HostKind::Notary => shared_relays,
+            // Hosts are dealt to machines in turn.
+            _ => stand_in.0 / self.machines.len().max(1) % shared_relays,
+        }
     }
 
-    /// The hosts that one of `relays` listens for. The kernel spreads a host's callers over its relays.
-    pub(super) fn share(&self, relay: usize, relays: usize) -> impl Iterator<Item = HostId> {
+    /// The hosts that a relay listens for. The kernel spreads a host's callers over its relays.
+    pub(super) fn share(&self, relay: usize) -> impl Iterator<Item = HostId> {
+        let shared = self.shared_relays();
         let serves = move |&host: &usize| match self.hosts[host].kind {
-            HostKind::StandIn => self.relay_of(HostId(host), relays) == relay,
+            HostKind::StandIn | HostKind::Notary => self.relay_of(HostId(host), shared) == relay,
             HostKind::Real => {
-                (0..RELAYS_PER_HOST).any(|nth| (host * RELAYS_PER_HOST + nth) % relays == relay)
+                (0..RELAYS_PER_HOST).any(|nth| (host * RELAYS_PER_HOST + nth) % shared == relay)
             }
         };
         (0..self.hosts.len()).filter(serves).map(HostId)

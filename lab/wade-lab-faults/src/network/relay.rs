@@ -103,7 +103,7 @@ const TRUNK_PAUSE: Duration = Duration::from_millis(1);
 
 impl Relay {
     async fn run(self: Arc<Self>) -> io::Result<()> {
-        let hosts = self.plan.share(self.number.into(), self.plan.relays());
+        let hosts = self.plan.share(self.number.into());
         let mut listeners = JoinSet::new();
         for host in hosts {
             let listener = listen(self.plan.hosts[host.0].dial.into())?;
@@ -240,7 +240,7 @@ impl Relay {
         let host = &self.plan.hosts[parties.to.0];
         if host.machine != self.machine {
             return Ok(End::Channel(self.trunks[host.machine].open(parties)));
-        } else if host.kind == HostKind::StandIn {
+        } else if host.kind != HostKind::Real {
             let open = || End::Channel(self.stand_ins.open(parties));
             let refused = io::ErrorKind::ConnectionRefused.into();
             return self.table.is_listening(parties.to).then(open).ok_or(refused);

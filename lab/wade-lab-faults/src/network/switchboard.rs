@@ -2,7 +2,7 @@
 
 use std::{
     collections::HashMap,
-    io,
+    io, mem,
     net::{IpAddr, SocketAddr},
     os::unix::net,
     sync::Arc,
@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::{
     net::UnixStream,
     runtime::{self, Handle},
@@ -20,6 +20,7 @@ use tokio::{
 use super::{
     Channel, HostId, Links, Plan,
     bundle::{Bundle, Parties, Side},
+    lag::{self, Lag},
 };
 
 /// As a listening socket's.
@@ -32,11 +33,19 @@ type Listeners = RwLock<HashMap<HostId, mpsc::Sender<Channel>>>;
 /// Each relay's stand-ins have a thread to themselves, which ends with the relay. On one runtime,
 /// every packet woke another thread, and all stalled whenever one was kept waiting (journal/the-lab.md).
 pub struct Switchboard {
-    lines: Vec<(Arc<Bundle>, Handle)>,
+    lines: Vec<Line>,
     plan: Plan,
+    shared_relays: usize,
     hosts: HashMap<IpAddr, HostId>,
     listeners: Arc<Listeners>,
     links: Arc<Links>,
+}
+
+/// One relay's end of it.
+struct Line {
+    bundle: Arc<Bundle>,
+    runtime: Handle,
+    lag: Arc<Mutex<Lag>>,
 }
 
 impl Switchboard {
@@ -49,12 +58,12 @@ impl Switchboard {
         let lines = relays.into_iter().map(|socket| start_line(socket, listeners.clone()));
         let hosts = (0..).zip(&plan.hosts).map(|(id, host)| ((*host.dial.ip()).into(), HostId(id)));
         let (lines, hosts) = (lines.collect::<io::Result<_>>()?, hosts.collect());
-        Ok(Self { lines, plan, hosts, listeners, links })
+        Ok(Self { lines, shared_relays: plan.shared_relays(), plan, hosts, listeners, links })
     }
 
     /// Where a host's work is best done.
     pub fn runtime(&self, host: IpAddr) -> io::Result<Handle> {
-        Ok(self.line(self.host(host)?).1.clone())
+        Ok(self.line(self.host(host)?).runtime.clone())
     }
 
     /// The calls to a host. Until this is asked for, it refuses them.
@@ -67,11 +76,16 @@ impl Switchboard {
 
     pub fn connect(&self, from: IpAddr, to: SocketAddr) -> io::Result<Channel> {
         let (from, to) = (self.host(from)?, self.host(to.ip())?);
-        Ok(self.line(from).0.open(Parties { from: Some(from), to }))
+        Ok(self.line(from).bundle.open(Parties { from: Some(from), to }))
     }
 
-    fn line(&self, host: HostId) -> &(Arc<Bundle>, Handle) {
-        &self.lines[self.plan.relay_of(host, self.lines.len())]
+    /// How late each thread has been since the last call. A notary's is the last.
+    pub fn take_lags(&self) -> Vec<Lag> {
+        self.lines.iter().map(|line| mem::take(&mut *line.lag.lock())).collect()
+    }
+
+    fn line(&self, host: HostId) -> &Line {
+        &self.lines[self.plan.relay_of(host, self.shared_relays)]
     }
 
     fn host(&self, address: IpAddr) -> io::Result<HostId> {
@@ -79,13 +93,12 @@ impl Switchboard {
     }
 }
 
-fn start_line(
-    socket: net::UnixStream,
-    listeners: Arc<Listeners>,
-) -> io::Result<(Arc<Bundle>, Handle)> {
+fn start_line(socket: net::UnixStream, listeners: Arc<Listeners>) -> io::Result<Line> {
     let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
-    let line = (Bundle::new(Side::Even), runtime.handle().clone());
-    let bundle = line.0.clone();
+    let bundle = Bundle::new(Side::Even);
+    let line =
+        Line { bundle: bundle.clone(), runtime: runtime.handle().clone(), lag: Arc::default() };
+    runtime.spawn(lag::watch(line.lag.clone()));
     let accept = move |channel, Parties { to, .. }| {
         listeners.read().get(&to).map(|host| host.try_send(channel));
     };

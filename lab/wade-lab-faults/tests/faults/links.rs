@@ -1,12 +1,17 @@
 //! Times are checked only from below, where a busy machine cannot fail them.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::mpsc,
+    time::{Duration, Instant},
+};
 
 use futures_util::future::join_all;
 use tempfile::TempDir;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpSocket, TcpStream},
+    sync::oneshot,
+    time::sleep,
 };
 use wade_lab_faults::{
     Cut, Host, HostId, HostKind, Link, Machine, Network, Partition, Plan, run_relay,
@@ -329,4 +334,29 @@ async fn a_stand_in_calls_and_is_called_over_its_link_and_one_stalled_call_holds
 async fn a_stand_in_that_does_not_listen_refuses() {
     let world = World::new(&[host(Link::PERFECT), stand_in(Link::SMALL)]).await;
     world.failure_of_call(A, B).await;
+}
+
+#[tokio::test]
+async fn a_notary_is_called_while_the_other_stand_ins_thread_is_stuck_and_that_lag_is_reported() {
+    const STUCK: Duration = Duration::from_millis(300);
+
+    let notary = Host { kind: HostKind::Notary, ..host(Link::PERFECT) };
+    let mut world = World::new(&[host(Link::PERFECT), notary, stand_in(Link::PERFECT)]).await;
+    let switchboard = world.networks[0].switchboard().unwrap();
+    let address = |host: HostId| (*world.hosts[host.0].dial.ip()).into();
+    let mut calls = switchboard.listen(address(B)).unwrap();
+    let others = switchboard.runtime(address(C)).unwrap();
+    let ((stuck, is_stuck), (free, is_freed)) = (oneshot::channel(), mpsc::channel());
+    others.spawn(async move { (stuck.send(()), is_freed.recv()) });
+    is_stuck.await.unwrap();
+
+    let mut call = world.dial(A, B).await;
+    call.write_u8(7).await.unwrap();
+    assert_eq!(calls.recv().await.unwrap().read_u8().await.unwrap(), 7);
+
+    sleep(2 * STUCK).await;
+    free.send(()).unwrap();
+    others.spawn(async { sleep(STUCK).await }).await.unwrap();
+    let lags = switchboard.take_lags();
+    assert!(lags.len() == 2 && lags[0].longest > STUCK && lags[0].total > STUCK, "{lags:?}");
 }

@@ -11,7 +11,7 @@ use std::{
 
 use tokio::time::sleep;
 use wade_lab_check::history::{Time, Upload, Usage};
-use wade_lab_faults::{HostId, Status, folder_bytes};
+use wade_lab_faults::{HostId, Lag, Status, folder_bytes};
 
 use super::{
     Lab,
@@ -139,6 +139,7 @@ pub(super) struct Overhead {
 impl Overhead {
     pub(super) fn begin(lab: &Lab) -> Self {
         let (own, links) = (wade_lab_faults::Usage::own().cpu, lab.network.usage().cpu);
+        lab.sockets.0.take_lags();
         Self { began: Instant::now(), ticks: Ticks::read(), own, links }
     }
 
@@ -146,11 +147,14 @@ impl Overhead {
         let (own, links) = (wade_lab_faults::Usage::own(), lab.network.usage());
         let cores = |cpu: Duration| cpu.div_duration_f64(self.began.elapsed());
         let ticks = Ticks::read().since(self.ticks);
+        let lags = lab.sockets.0.take_lags().into_iter().map(|Lag { longest, total }| {
+            format!("{} ms ({:.1} s in all)", longest.as_millis(), total.as_secs_f64())
+        });
         format!(
             "Machine {} was {}% busy under load, and its host took {}% of its time. \
              Stand-ins and clients took {:.2} cores and {} MiB, \
-             and the links {:.2} cores and {} MiB. {} connections came from no server's address and \
-             went unmodelled.",
+             and the links {:.2} cores and {} MiB. The stand-ins' threads lagged by up to {}. \
+             {} connections came from no server's address and went unmodelled.",
             lab.machine,
             ticks.percent_busy(),
             ticks.percent_stolen(),
@@ -158,6 +162,7 @@ impl Overhead {
             own.peak_rss_bytes >> 20,
             cores(links.cpu - self.links),
             links.peak_rss_bytes >> 20,
+            Vec::from_iter(lags).join(", "),
             lab.network.unknown_callers(),
         )
     }

@@ -39,7 +39,7 @@ use wade_lab_room::StandIns;
 
 use self::{
     crowd::Crowd, join_figures::JoinFigures, joiner::Arrivals, ledger::Ledger, load::Sender,
-    observers::Observers, peer::Peer, side_room::SideRoom,
+    observers::Observers, peer::Peer, side_room::SideRoom, sockets::Switched,
 };
 pub(crate) use self::{
     plain_failure::PlainFailure,
@@ -60,6 +60,7 @@ pub(crate) struct Lab {
     processes: Machine,
     build: String,
     network: Network,
+    sockets: Arc<Switched>,
     peer: Peer,
     recorder: Recorder,
     ledger: Arc<Ledger>,

@@ -120,10 +120,10 @@ pub(crate) async fn set_up(
     let look_up = plan.scenario.servers.link_of(Role::StandIn).round_trip;
     name_server::start(&plan.cast, look_up).await?;
     let layout = layout(&plan, &setup.roster, look_up);
+    let sockets = Arc::new(Switched(network.switchboard()?));
     let stand_ins = {
         let _threads = stand_ins_runtime()?.enter();
-        let sockets = Arc::new(Switched(network.switchboard()?));
-        StandIns::start(&plan.room, &authority, &layout, here, sockets, recorder.clone())?
+        StandIns::start(&plan.room, &authority, &layout, here, sockets.clone(), recorder.clone())?
     };
     if let Some(server) = &replicated {
         server.start_processes().await?;
@@ -149,6 +149,7 @@ pub(crate) async fn set_up(
         replicated,
         build,
         network,
+        sockets,
         recorder,
         ledger,
         join_figures,
@@ -176,9 +177,8 @@ fn template<'a>(
     logs: &'a Path,
     authority: &'a Authority,
 ) -> Template<'a> {
-    let Plan { scenario, cast, room, .. } = plan;
+    let Plan { scenario, room, .. } = plan;
     let loses_power = scenario.faults.iter().any(|faults| faults.kind == Kind::PowerLoss);
-    let notary = cast.playing(Role::StandIn).next().filter(|_| scenario.servers.notary);
     Template {
         wade: &setup.wade,
         data: &setup.data,
@@ -186,13 +186,17 @@ fn template<'a>(
         seed: scenario.seed,
         room: room.id().as_str(),
         authority,
-        notary: notary.map(|part| &*part.name),
+        notary: notary(plan).map(|part| &*part.name),
         servers: &scenario.servers,
         disk: DiskModel {
             unsynced: if loses_power { Unsynced::Losable } else { Unsynced::Kept },
             fsync: scenario.servers.fsync.map_or(Fsync::Real, Fsync::Takes),
         },
     }
+}
+
+fn notary(plan: &Plan) -> Option<&Part> {
+    plan.cast.playing(Role::StandIn).next().filter(|_| plan.scenario.servers.notary)
 }
 
 fn create_nodes(
@@ -232,7 +236,11 @@ async fn start_network(plan: &Plan, roster: &Roster, machine: &Machine) -> Resul
     let host = |part: &Part| Host {
         dial: part.dialled_address(),
         listen: part.listening_address(),
-        kind: if part.role.is_real() { HostKind::Real } else { HostKind::StandIn },
+        kind: match part.role.is_real() {
+            true => HostKind::Real,
+            false if notary(plan).is_some_and(|notary| notary.id == part.id) => HostKind::Notary,
+            false => HostKind::StandIn,
+        },
         link: plan.scenario.servers.link_of(part.role),
         machine: part.machine,
     };
