@@ -166,6 +166,8 @@ impl Delegates {
             }
             let payload = run.iter().map(|event| (event.hash(), event.json().to_owned())).collect();
             let job = self.distribution(room, sender, payload, witnesses.clone(), is_entitled);
+            let (event, lane, peers_owed) = (run[0].id(), &job.lane, peers.len());
+            tracing::debug!(%sender, %event, ?lane, ?coordinator, peers_owed, "consigning");
             // We broadcast a peer's joins and leaves for it, and it has those already.
             let known = |peer: &OwnedServerName| match peer {
                 _ if peer == sender => Some(Fate::Taken),

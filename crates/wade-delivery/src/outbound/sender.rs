@@ -1,6 +1,9 @@
 //! Turning events or EDUs into a transaction, and the peer's answer into an outcome.
 
-use std::{collections::HashMap, time::Duration};
+use std::{
+    collections::HashMap,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use http::Response;
@@ -201,7 +204,14 @@ impl Sender {
         let pdus =
             || shares.iter().flat_map(|share| share.payload().iter()).map(|(_, json)| &**json);
         let _memory = self.memory(bytes_of(pdus())).await;
-        match Transaction::new(&self.origin, pdus()).send(&self.transport, peer).await {
+        let began = Instant::now();
+        let answer = Transaction::new(&self.origin, pdus()).send(&self.transport, peer).await;
+        for share in shares.iter().filter(|share| share.is_urgent()) {
+            let (event, waited) = (|| share.payload()[0].0.event_id(), share.age(began));
+            let (took, among) = (began.elapsed(), shares.len());
+            tracing::trace!(%peer, event = %event(), ?waited, ?took, among, "a newcomer's events went");
+        }
+        match answer {
             Ok(_) => shares.into_iter().for_each(Share::was_taken),
             // Another server's event must not earn the peer a rest that our own would share.
             Err(Error::Refused(it) | Error::Bare(it))

@@ -96,6 +96,8 @@ impl DelegateService {
         }
         let began = Instant::now();
         turn.comes().await;
+        let (event, waited) = (|| payload[0].0.event_id(), began.elapsed());
+        tracing::debug!(%origin, %sender, event = %event(), ?role, peers = peers.len(), ?waited, "carrying");
         let taking = spawn(self.take_in(&room, &origin, &payload));
         let (reception, fates) = match role {
             Role::Delegate => {
