@@ -76,6 +76,8 @@ pub(crate) enum Entry {
     /// A type and a state key that one of our users has added to the state.
     NewSlot(OwnedRoomId, String, String),
     RoomPurged(OwnedRoomId),
+    /// The same, while no other server had our last message there. It follows that entry, which earlier builds read.
+    PurgeAwaitsDelivery(OwnedRoomId),
     PurgeUndone(OwnedRoomId),
     /// By one of our users, whom earlier builds did not name.
     Redacted(
@@ -133,7 +135,9 @@ impl Entry {
             Self::Received(user, device, ..) => format!("{RECEIVED} {user} {device}"),
             Self::Peer(room, peer) => format!("peer {room} {peer}"),
             Self::NewSlot(room, kind, key) => format!("slot {room} {kind:?} {key}"),
-            Self::RoomPurged(room) | Self::PurgeUndone(room) => format!("purge {room}"),
+            Self::RoomPurged(room) | Self::PurgeAwaitsDelivery(room) | Self::PurgeUndone(room) => {
+                format!("purge {room}")
+            }
             Self::Redacted(_, event, _) | Self::RedactionUndone(event) => {
                 format!("redaction {event}")
             }
@@ -162,6 +166,7 @@ impl Entry {
         matches!(
             self,
             Self::RoomPurged(_)
+                | Self::PurgeAwaitsDelivery(_)
                 | Self::PurgeUndone(_)
                 | Self::Redacted(..)
                 | Self::RedactionUndone(_)

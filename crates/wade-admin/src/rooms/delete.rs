@@ -184,6 +184,11 @@ fn purge(view: &View, is_forced: bool) -> Result<(Batch, Option<OutboxIndex>)> {
     batch.purge_room(view.number(), view.id());
     let kept_for = if is_forced { None } else { last_message(view)? };
     batch.keep_purged_room_for(view.number(), kept_for);
+    if let Some(place) = kept_for
+        && view.store().has_only_copy(view.number(), view.id(), place)?
+    {
+        batch.note_purge_as_awaiting_delivery(view.id());
+    }
     Ok((batch, kept_for))
 }
 

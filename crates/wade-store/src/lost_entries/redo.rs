@@ -184,6 +184,7 @@ impl Redo<'_> {
             | Entry::Membership(..)
             | Entry::Peer(..)
             | Entry::RoomPurged(_)
+            | Entry::PurgeAwaitsDelivery(_)
             | Entry::PurgeUndone(_)
             | Entry::Redacted(..)
             | Entry::RedactionUndone(_) => {}

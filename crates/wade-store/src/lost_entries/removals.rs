@@ -15,6 +15,8 @@ use crate::{
 #[derive(Default)]
 pub struct LostRemovals {
     pub purged: Vec<(RoomNumber, OwnedRoomId)>,
+    /// Those of them that were not to be erased until another server had our last message.
+    pub awaiting_delivery: Vec<RoomNumber>,
     pub redacted: BTreeMap<OwnedRoomId, Vec<LostRedaction>>,
     /// It says that all are dealt with.
     pub done: Batch,
@@ -31,8 +33,11 @@ impl Store {
             if !entry.is_removal() || latest.outdates(number + 1, entry) {
                 continue;
             }
-            if let Entry::RoomPurged(id) = entry {
+            if let Entry::RoomPurged(id) | Entry::PurgeAwaitsDelivery(id) = entry {
                 let rooms = self.rooms_unchanged_without(*number, id)?;
+                if matches!(entry, Entry::PurgeAwaitsDelivery(_)) {
+                    lost.awaiting_delivery.extend(&rooms);
+                }
                 lost.purged.extend(rooms.into_iter().map(|room| (room, id.clone())));
             } else if let Entry::Redacted(room, target, sender) = entry {
                 let redaction = LostRedaction { target: target.clone(), sender: sender.clone() };
@@ -98,6 +103,13 @@ impl Batch {
         self.purge_room(number, id);
         self.entries.pop();
         self.remove_memberships_from_graph(id);
+        self.remove_aliases_of(id);
+        self.unpublish_room(id);
+    }
+
+    /// Has a restore that redoes the room's purge deliver what its copy still owes. Call it after the purge.
+    pub fn note_purge_as_awaiting_delivery(&mut self, room: &RoomId) {
+        self.entries.push(Entry::PurgeAwaitsDelivery(room.to_owned()));
     }
 
     /// Keeps a later restore from purging the room again.

@@ -43,6 +43,12 @@ impl Store {
         self.values(sql, params![room.key(range.start.0), room.key(range.end.0)])
     }
 
+    pub fn last_place_in_outbox(&self, room: RoomNumber) -> Result<Option<OutboxIndex>> {
+        let sql =
+            "SELECT key - ?1 FROM outbox WHERE key >= ?1 AND key < ?2 ORDER BY key DESC LIMIT 1";
+        self.value(sql, params![room.keys().start, room.keys().end])
+    }
+
     /// The last place of `event`. It costs time in proportion to what has been queued since.
     pub fn place_in_outbox(
         &self,

@@ -147,10 +147,14 @@ impl Store {
         }))
     }
 
+    /// The purged rooms that have yet to be [unlisted](Self::unlist_purged_rooms).
+    pub fn listed_purged_rooms(&self) -> Result<Vec<(RoomNumber, OwnedRoomId)>> {
+        self.rows("SELECT room, rooms.room_id FROM rooms JOIN purged_rooms USING (room)", params![])
+    }
+
     /// No room may have been loaded yet, and nothing else may be committing.
     pub fn unlist_purged_rooms(&self) -> Result<()> {
-        let sql = "SELECT room, rooms.room_id FROM rooms JOIN purged_rooms USING (room)";
-        let rooms: Vec<(RoomNumber, OwnedRoomId)> = self.rows(sql, params![])?;
+        let rooms = self.listed_purged_rooms()?;
         if rooms.is_empty() {
             return Ok(());
         }

@@ -4,8 +4,9 @@
 use std::{collections::BTreeMap, fs, path::PathBuf};
 
 use anyhow::{Context, Result};
-use ruma::OwnedRoomId;
-use wade_rooms::Rooms;
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedRoomId};
+use wade_graph::{Graph, Membership, Prefix};
+use wade_rooms::{Rooms, View};
 use wade_store::{Batch, Credentials, LostExit, LostRemovals, PendingRestore, Store};
 
 use super::plan::Plan;
@@ -88,13 +89,31 @@ impl Redone {
                 room.record_lost_exits(exits).await?;
             }
         }
+        for (_, id) in home.store.listed_purged_rooms()? {
+            if let Some(room) = rooms.get(&id).filter(|it| it.status().local_members > 0) {
+                room.record_lost_exits(room.read(exits_of_all).await?).await?;
+            }
+        }
         Ok(rooms)
     }
 }
 
+/// A room that is purged again, and kept until it has delivered a message, is a copy from before our users left.
+fn exits_of_all(view: &View) -> wade_rooms::Result<Vec<LostExit>> {
+    let (status, mut exits) = (view.status(), Vec::new());
+    for member in status.state.known().entries(view, Prefix::server(&status.us)) {
+        let member = view.event(member?.event)?;
+        if member.membership() == Some(Membership::Join) {
+            exits.push((member.sender().to_owned(), MilliSecondsSinceUnixEpoch::now()));
+        }
+    }
+    Ok(exits)
+}
+
 /// Without a backup this copy may be the only one, so its purged rooms are only closed.
 async fn redo_removals(store: &Store, ledgers: &[PathBuf], asked: PendingRestore) -> Result<()> {
-    let LostRemovals { purged, redacted, done: mut batch } = store.lost_removals(ledgers)?;
+    let LostRemovals { purged, awaiting_delivery, redacted, done: mut batch } =
+        store.lost_removals(ledgers)?;
     if asked.undoes_removals {
         let closed = store.closed_rooms()?;
         closed.iter().for_each(|(_, id)| batch.reopen_room(id));
@@ -107,6 +126,9 @@ async fn redo_removals(store: &Store, ledgers: &[PathBuf], asked: PendingRestore
     for (number, id) in &purged {
         if asked.has_backup {
             purges.purge_room_again(*number, id);
+            if awaiting_delivery.contains(number) {
+                purges.keep_purged_room_for(*number, store.last_place_in_outbox(*number)?);
+            }
             tracing::warn!(
                 "purged again: {id}; to undo that, restore once more with `--undo-removals`"
             );

@@ -8,7 +8,10 @@ use super::{
     backups::{back_up, restore},
     complaint, copy_disk, put_data_back,
 };
-use crate::harness::{Gate, Server, User, World, eventually, texts};
+use crate::{
+    harness::{Gate, Server, User, World, eventually, texts},
+    joining::has_membership,
+};
 
 /// A server, its user, her room, and her message there.
 async fn with_a_message(world: &World) -> (Server, User, String, String) {
@@ -40,6 +43,33 @@ async fn a_room_that_was_purged_after_the_backup_stays_purged() {
 
     assert_ne!(ada.event(&room, &said).await.status, 200);
     assert!(ada.sync(Some(&token)).await["rooms"]["leave"][&room].is_object());
+}
+
+#[tokio::test]
+async fn a_purge_that_is_redone_first_delivers_a_message_that_no_other_server_has() {
+    let world = World::on_sqlite();
+    let (mut home, mut hub) = tokio::join!(world.wade(), world.wade());
+    let (ada, bob) = tokio::join!(home.user("ada"), hub.user("bob"));
+    let room = bob.create_public_room().await;
+    ada.join(&room, hub.name()).await;
+    ada.state(&room).await;
+    hub.stop().await;
+    let (said, backup) = (ada.say(&room, "Goodbye").await, back_up(&world, &home));
+    purge(&home, &room);
+
+    restore(&mut home, &backup);
+    home.start().await;
+    home.crash_and_restart().await;
+    assert_ne!(ada.event(&room, &said).await.status, 200);
+    ada.try_say(&room, "Still here").await.refused(403, "M_FORBIDDEN");
+    home.kill();
+    hub.start().await;
+    home.start().await;
+
+    bob.sees(&room, &said).await;
+    has_membership(&bob, &room, &ada, "leave").await;
+    assert_ne!(ada.event(&room, &said).await.status, 200);
+    assert!(ada.sync(None).await["rooms"]["join"][&room].is_null());
 }
 
 async fn stays_purged_in_a_copy_that_is_put_back(world: World) -> bool {
