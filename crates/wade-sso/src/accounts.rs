@@ -69,20 +69,35 @@ impl LinkedAccounts {
         Ok(user)
     }
 
-    /// The username must match as it is. Tidied, `ada@elsewhere.example` and `ADA` would pass for `ada`.
+    /// The account that the person had in the lost time of a restore, or else the one with their username.
+    async fn existing_account(
+        &self,
+        provider: &ProviderSettings,
+        person: &Person,
+    ) -> Result<Option<OwnedUserId>> {
+        // It must match as it is. Tidied, `ada@elsewhere.example` and `ADA` would pass for `ada`.
+        let named = person.claims.text(&provider.username_claim).and_then(|name| {
+            let lowercase = self.accounts.identify(name)?;
+            let user = UserId::parse(format!("@{name}:{}", lowercase.server_name())).ok();
+            user.filter(|user| user.localpart() == name)
+        });
+        let (id, subject) = (provider.id.clone(), person.subject.clone());
+        let choose = move |store: &Store| match (store.lost_link(&id, &subject)?, named) {
+            (None, Some(named)) => Ok((!store.has_lost_link(&named)?).then_some(named)),
+            (lost, _) => wade_store::Result::Ok(lost),
+        };
+        Ok(self.store.read(choose).await?)
+    }
+
     async fn link_existing(
         &self,
         provider: &ProviderSettings,
         person: &Person,
     ) -> Result<Option<OwnedUserId>> {
-        let name = person.claims.text(&provider.username_claim);
-        let name = name.filter(|_| provider.link_existing_accounts);
-        let named = |name: &str| {
-            let lowercase = self.accounts.identify(name)?;
-            let user = UserId::parse(format!("@{name}:{}", lowercase.server_name())).ok();
-            user.filter(|user| user.localpart() == name)
-        };
-        let Some(user) = name.and_then(named) else { return Ok(None) };
+        if !provider.link_existing_accounts {
+            return Ok(None);
+        }
+        let Some(user) = self.existing_account(provider, person).await? else { return Ok(None) };
         // An account that is linked to this provider is another person's, even if it is closed.
         let providers = self.providers_of(&user).await?;
         if providers.contains(&provider.id) {

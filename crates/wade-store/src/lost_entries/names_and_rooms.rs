@@ -98,6 +98,16 @@ impl Store {
         Ok(names.find(|(_, it)| it.people.contains(&person)).map(|(user, _)| user.clone()))
     }
 
+    /// For a user who has an account: whether it was linked to some person in the lost time, and has not been since.
+    pub fn has_lost_link(&self, user: &UserId) -> Result<bool> {
+        let Some(name) = self.names_in_ledger()?.and_then(|it| it.get(user)) else {
+            return Ok(false);
+        };
+        let links = self.external_ids_of(user)?;
+        let kept = Vec::from_iter(links.iter().map(|(at, subject)| Digest::of_person(at, subject)));
+        Ok(name.people.iter().any(|person| !kept.contains(person)))
+    }
+
     /// For a `batch` that adds an account: locks or suspends it, if one of that name was so when it was lost.
     pub fn restrict_like_lost_account(&self, user: &UserId, batch: &mut Batch) -> Result<()> {
         for entry in [Entry::Locked, Entry::Suspended] {

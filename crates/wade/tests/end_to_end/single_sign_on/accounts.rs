@@ -4,8 +4,8 @@ use serde_json::json;
 
 use super::{Browser, CLIENT, Setup};
 use crate::{
-    disks::{keep_only_the_key, lose_all_but_the_key_and_the_ledger},
-    harness::{PASSWORD, User, escape, texts},
+    disks::{copy_disk, keep_only_the_key, lose_all_but_the_key_and_the_ledger, put_data_back},
+    harness::{PASSWORD, User, World, escape, texts},
 };
 
 fn localpart(user: &User) -> &str {
@@ -50,6 +50,20 @@ async fn an_existing_account_is_linked_if_the_operator_says_so_and_only_once() {
     }
     assert_eq!(setup.log_in("1", "ada").await.id, ada.id);
     as_stranger("ada").await;
+}
+
+#[tokio::test]
+async fn a_link_that_a_restore_has_lost_goes_back_to_its_person_and_not_to_a_namesake() {
+    let mut setup = Setup::start(json!({ "link_existing_accounts": true })).await;
+    let ada = setup.server.user("ada").await;
+    let world = World::new();
+    let copy = copy_disk(&world, &mut setup.server).await;
+    assert_eq!(setup.log_in("1", "ada").await.id, ada.id);
+
+    put_data_back(&copy, &mut setup.server).await;
+
+    assert_eq!(localpart(&setup.log_in("2", "ada").await), "ada2");
+    assert_eq!(setup.log_in("1", "countess").await.id, ada.id);
 }
 
 #[tokio::test]
