@@ -160,7 +160,7 @@ impl View {
 
     /// The news in up to `limit` rows, for a reader that cannot take a gap after what follows it. A message
     /// that was shown ahead comes in the row that has added it to the graph, unless it is among the
-    /// `released` rows. Also gives the row to go on from.
+    /// `released` rows or was released before them. Also gives the row to go on from.
     pub fn news_in_order(
         &self,
         rows: Range<LogIndex>,
@@ -175,7 +175,7 @@ impl View {
         let kept = rows.start.max(self.status.horizon.shown_from)..rows.end;
         let page = store.log(room, kept, Direction::Forward, at_least, limit)?;
         let next = page.get(limit - 1).map_or(rows.end, |last| last.log_index.next());
-        let mut news = Vec::new();
+        let (mut news, mut ever_released) = (Vec::new(), None);
         for row @ LogRow { log_index, event, display, .. } in page {
             let is_news = match display {
                 Display::Quiet => false,
@@ -186,11 +186,15 @@ impl View {
                 }
                 Display::Hidden => {
                     let meta = self.meta(event)?;
-                    let early = meta.shown_early.filter(|&early| {
-                        is_ahead(early)
-                            && meta.log_index == Some(log_index)
-                            && !released.contains(&early)
-                    });
+                    let early = meta
+                        .shown_early
+                        .filter(|&early| is_ahead(early) && meta.log_index == Some(log_index));
+                    if early.is_some() && ever_released.is_none() {
+                        ever_released =
+                            Some(self.reinstated(Default::default(), store.position())?);
+                    }
+                    let early =
+                        early.filter(|it| !ever_released.iter().flatten().any(|row| row == it));
                     let early = early.map(|at| store.log_row(room, at)).transpose()?.flatten();
                     early.is_some_and(|it| it.display != Display::Hidden)
                 }

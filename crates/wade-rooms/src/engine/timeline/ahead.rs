@@ -185,6 +185,7 @@ impl Timeline<'_> {
             // Nobody reads what an earlier participation has left without a state.
             self.base.agenda.ahead.end_reading(self.base.log.start());
             self.base.agenda.gap_notices.end_pause();
+            self.release_all_from(from)?;
             (*self.base.agenda.ahead.unjudged, self.base.agenda.ahead.awaited) = (None, None);
             return Ok(());
         }
@@ -204,9 +205,7 @@ impl Timeline<'_> {
                 next = (Some(row.event), row.log_index);
                 break;
             }
-            // Bridges have been waiting for its verdict.
-            self.base.buffer.batch.add_reinstatement(self.base.buffer.cache.number, row.log_index);
-            self.base.log.count_notice();
+            self.release(row);
         }
         self.base.agenda.ahead.awaited = next.0;
         // The rows of this turn are not on disk yet, and are looked at in the next.
@@ -219,6 +218,26 @@ impl Timeline<'_> {
         }
         self.base.agenda.ahead.has_work = !self.base.agenda.ahead.is_reading()
             || next.0.is_none() && next.1 < self.base.log.end();
+        Ok(())
+    }
+
+    /// Bridges have been waiting for the verdict of the message in `row`, and now get it without.
+    fn release(&mut self, row: LogRow) {
+        self.base.buffer.batch.add_reinstatement(self.base.buffer.cache.number, row.log_index);
+        self.base.log.count_notice();
+    }
+
+    fn release_all_from(&mut self, mut from: LogIndex) -> Result<()> {
+        while let (rows, next) = self.live_rows_from(from, ROWS_IN_A_TURN)?
+            && next > from
+        {
+            for row in rows {
+                if self.lacks_its_verdict(row)? {
+                    self.release(row);
+                }
+            }
+            from = next;
+        }
         Ok(())
     }
 

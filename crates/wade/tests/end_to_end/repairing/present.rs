@@ -2,6 +2,7 @@
 //!
 //! In each story a server comes back, and its peers' gates keep it from filling the gap until the story lets it.
 
+mod bridges;
 mod places;
 
 use std::time::Duration;
