@@ -206,6 +206,20 @@ fn a_late_message_is_passed_on_though_its_state_was_given_up_while_we_were_out()
 }
 
 #[test]
+#[should_panic(expected = "known issue: the only copy stays with a server that has left")]
+fn a_late_message_is_passed_on_though_we_leave_for_good_and_no_peer_tells_its_state() {
+    let (mut server, mut model, late) = pushed_late(1, false);
+    server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+
+    (0..2).for_each(|_| server.despair_of_states());
+
+    assert!(
+        server.serves("hub", &late[0]),
+        "known issue: the only copy stays with a server that has left"
+    );
+}
+
+#[test]
 fn an_old_message_that_we_hide_on_an_estimate_is_given_to_a_member_that_asks_for_it() {
     let mut model = room();
     chatter(&mut model);

@@ -180,6 +180,43 @@ async fn a_ledger_from_the_same_snapshot_counts_as_none() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: the session outlives the proof of the loss")]
+async fn a_session_that_was_logged_out_ends_again_once_a_peer_shows_that_the_disk_went_back() {
+    let world = World::on_sqlite();
+    let (mut home, hub) = tokio::join!(world.wade(), world.wade());
+    let (ada, bob) = tokio::join!(home.user("ada"), hub.user("bob"));
+    let (room, thief) = (bob.create_public_room().await, ada.on_another_device().await);
+    ada.join(&room, hub.name()).await;
+    ada.state(&room).await;
+    let copy = copy_disk(&world, &mut home).await;
+    thief.post("/logout", json!({})).await.ok();
+    bob.sees(&room, &ada.say(&room, "Lost").await).await;
+
+    go_back_to(&copy, &mut home).await;
+    home.logs("we have lost events").await;
+
+    let status = thief.get("/account/whoami").await.status;
+    assert!(status == 401, "known issue: the session outlives the proof of the loss");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the invite works again")]
+async fn an_invite_that_was_withdrawn_stays_so_though_the_ledger_is_lost_too() {
+    let world = World::on_sqlite();
+    let mut server = world.wade().await;
+    let (ada, eve) = (server.user("ada").await, server.user("eve").await);
+    let options = json!({ "preset": "private_chat", "invite": [&eve.id] });
+    let (room, backup) = (ada.create_room(options).await, back_up(&world, &server));
+    ada.act(&room, "kick", &eve).await.ok();
+
+    restore_without_ledger(&mut server, &backup, &["--keep-sessions"]);
+    server.set("federation.restored_wait_s", 0).start().await;
+
+    let status = eve.try_join(&room, server.name()).await.status;
+    assert!(status != 200, "known issue: the invite works again");
+}
+
+#[tokio::test]
 async fn nobody_takes_a_name_from_after_the_backup_until_the_operator_opens_registration() {
     let world = World::on_sqlite();
     let mut server = world.wade().await;

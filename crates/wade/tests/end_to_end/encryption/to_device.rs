@@ -506,6 +506,21 @@ async fn a_key_is_delivered_though_its_edu_has_over_24_mib_for_other_devices() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: a message is acknowledged and dropped")]
+async fn a_message_of_over_24_mib_is_delivered_or_refused() {
+    let world = World::new();
+    let (server, bob, peer) = with_a_member(&world).await;
+    let messages = json!({ &bob.id: { &bob.device_id: padded("huge", 25 << 20) } });
+
+    let answer = push_all(&peer, &server, &[direct(&peer, "ada", "huge", messages)]).await;
+
+    assert!(
+        answer.status != 200 || drained(&bob).await == ["huge"],
+        "known issue: a message is acknowledged and dropped"
+    );
+}
+
+#[tokio::test]
 async fn each_user_of_a_huge_edu_gets_their_key_once_though_it_is_repeated() {
     let world = World::new();
     let (server, bob, peer) = with_a_member(&world).await;
