@@ -11,7 +11,7 @@ One that is silent counts if it has answered in the last ten minutes. If none is
 
 **The cost.** Until Synapse hears from such a member, it lacks the newcomer's first messages too. Its request can take 3 s longer.
 
-**What is left.** The message is blanked if none of those members reaches Synapse [in five minutes](a-withheld-copy-kept-a-newcomer-unheard.md).
+**What is left.** The message is blanked if all of those members have been silent for ten minutes, even if one comes back. It also was if none had reached Synapse [in five minutes](synapse-was-given-a-blank-copy-after-five-minutes.md).
 
 **A server that is still seeking the content** used to serve what it had. It now withholds that too. There a member's copy shows whether it has the content, so one that is stripped does not count. For a message that we may not read, every copy that we get is stripped.
 

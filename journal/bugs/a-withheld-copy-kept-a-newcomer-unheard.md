@@ -15,3 +15,5 @@ So where history is hidden from us, two dummy events go ahead of our first. They
 The five minutes stay, since a message whose content we still seek makes a hole that no dummy covers.
 
 The tests are `two_dummy_events_go_ahead_of_a_newcomers_first_message_if_history_is_hidden_from_it` and, with Synapse, `a_newcomers_first_message_reaches_a_synapse_that_missed_an_earlier_one`.
+
+The five minutes, and their test, have since [gone](synapse-was-given-a-blank-copy-after-five-minutes.md).

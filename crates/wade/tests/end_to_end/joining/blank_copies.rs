@@ -53,6 +53,37 @@ async fn a_plain_member_gets_a_newcomers_blank_copy_only_once_no_other_reader_is
     assert_eq!(messages_by_each_route().await, [1; 3]);
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue: a blank copy is given while its holder is away")]
+async fn a_plain_member_gets_no_blank_copy_while_the_server_that_has_it_whole_is_off() {
+    let world = World::new();
+    let (mut hub, mut home, plain) = tokio::join!(world.wade(), world.wade(), Puppet::new(&world));
+    let (ada, bob) = tokio::join!(hub.user("ada"), home.user("bob"));
+    let room = ada.create_public_room().await;
+    let closed = json!({ "history_visibility": "joined" });
+    ada.set_state(&room, "m.room.history_visibility", closed).await;
+    let hidden = ada.say(&room, "Nobody is here yet").await;
+    plain.serve_no_events();
+    plain.join(&room, hub.name()).await;
+    let said = ada.say(&room, "The meeting is at nine").await;
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    scroll_back(&bob, &room).await;
+    let name = home.name().to_owned();
+    let is_served = async |id: &str| {
+        plain.ask(&name, get_event::v1::Request::new(id.try_into().unwrap())).await.status == 200
+    };
+    let is_decided = async || is_served(&hidden).await.then_some(());
+    eventually("what it may not read is served", is_decided).await;
+
+    // A restart stands for the ten minutes after which a silent server no longer counts.
+    hub.stop().await;
+    home.crash_and_restart().await;
+
+    eventually("it is served again", is_decided).await;
+    assert!(!is_served(&said).await, "known issue: a blank copy is given while its holder is away");
+}
+
 /// The author has one message whole only after the hub's first search for its content, and the other never.
 #[tokio::test]
 async fn a_plain_member_gets_no_blank_copy_of_a_message_whose_content_is_still_sought() {

@@ -25,7 +25,7 @@ use crate::{
 /// A branch forked "long before" a join if it did so more than this many generations earlier, which is
 /// as far as a server is expected to look back for a new event's missing ancestors, and more than this time.
 const LONG_BEFORE: (u64, Duration) = (10, Duration::from_secs(3));
-const LONGEST_WITHHELD: Duration = Duration::from_mins(5);
+const LONG_WAIT: Duration = Duration::from_mins(5);
 
 /// An event whose ID was returned is still on its own server, unless that lost its disk.
 pub(super) fn check_receipts(world: &World, record: &Record) -> Result<()> {
@@ -169,7 +169,7 @@ pub(super) struct Withheld<'a> {
 }
 
 impl Withheld<'_> {
-    /// Without the extensions, a server that has a message only stripped may at first leave it to another
+    /// Without the extensions, a server that has a message only stripped may leave it to another
     /// that gives it whole (ruling 26). It cannot know whether that one is hostile in other ways.
     async fn is_left_to_another(&self, world: &World, record: &Record) -> Result<bool> {
         let &Self { host, asker, entry: Entry { pdu, holders, stripped_at, .. } } = self;
@@ -191,15 +191,27 @@ impl Withheld<'_> {
     }
 }
 
-/// What was left to another server is served in the end. This comes last, so that its wait helps no other check.
-pub(super) async fn check_withheld(world: &World, withheld: &[Withheld<'_>]) -> Result<()> {
+/// However long the asker has waited, it gets no blank copy of what is still left to another server, and
+/// the rest is served. This comes last, so that its wait helps no other check.
+pub(super) async fn check_withheld(
+    world: &World,
+    record: &Record,
+    withheld: &[Withheld<'_>],
+) -> Result<()> {
     if !withheld.is_empty() {
-        sleep(LONGEST_WITHHELD).await;
+        sleep(LONG_WAIT).await;
     }
-    for &Withheld { host, asker, entry: Entry { pdu, .. } } in withheld {
-        let is_served = matches!(ask(world, host, asker, pdu).await?, Answer::Copy(_));
-        ensure!(is_served, "saved: s{host} still withholds {pdu} from s{asker} after five minutes");
-        world.count("stripped messages that were withheld and then served");
+    for event @ &Withheld { host, asker, entry: Entry { pdu, .. } } in withheld {
+        let answer = ask(world, host, asker, pdu).await?;
+        let is_left = event.is_left_to_another(world, record).await?;
+        match answer {
+            Answer::Copy(copy) => ensure!(
+                !is_left || copy.content == pdu.content,
+                "saved: s{host} gives s{asker} a blank copy of {pdu}, which another gives whole"
+            ),
+            _ => ensure!(is_left, "saved: s{host} still withholds {pdu} from s{asker}"),
+        }
+        world.count("stripped messages that were left to another server");
     }
     Ok(())
 }
