@@ -12,6 +12,8 @@ A whole run has both stores, the stories and the tests against other programs.
 | `ee9ea74d` | 8 cores, ended by mistake; then the new tests on four more | 107 and 581 | 0 | |
 | `e15884bf` | CI, beside other builds | all | 7 | [Four causes](#the-first-run-of-the-merged-fixes), each of which showed in every run of its test |
 | `cff28c8b` | CI, beside other tests at a load of up to 350 | all | 2 | A wait for Synapse, and a story that races a timer, both [below](#the-first-run-of-the-merged-fixes) |
+| `3f5e842b` | CI, on a quiet machine, in 24:37 | all | 0 | |
+| `3f5e842b` | CI, from a clean clone, in 26:54 | all | 0 | |
 
 ## Five that failed by chance
 

@@ -15,4 +15,4 @@ given up if another's did: after two attempts and at least 30 s, or after ten mi
 ## What is left
 
 A peer whose answer fails is not asked again before we sign, if we are level with all who did answer. One failed look-up of its name is enough, so it need not be out of reach for longer than a moment.
-The story is `a_restored_server_asks_a_failed_peer_again_before_it_signs`, which is expected to fail. No fix has been tried. To ask again would hold up every restored room that has a dead peer.
+The story is `a_restored_server_asks_a_failed_peer_again_before_it_signs`, and [the look-up was mended later](one-failed-look-up-let-a-restored-server-sign.md).

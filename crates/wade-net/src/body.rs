@@ -135,7 +135,7 @@ async fn next_step(
 }
 
 pub(crate) async fn next_chunk(body: &mut Incoming) -> Result<Option<Bytes>, Error> {
-    let frame = body.frame().await.transpose().map_err(Error::unreachable)?;
+    let frame = body.frame().await.transpose().map_err(Error::interrupted)?;
     Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
 }
 

@@ -272,7 +272,7 @@ impl Connection {
         headers.insert(header::HOST, self.authority.clone());
         headers.insert(header::USER_AGENT, HeaderValue::from_static(USER_AGENT));
         headers.entry(header::ACCEPT_ENCODING).or_insert(HeaderValue::from_static("zstd, gzip"));
-        self.sender.ready().await.map_err(Error::unreachable)?;
-        self.sender.send_request(request.map(Full::new)).await.map_err(Error::unreachable)
+        self.sender.ready().await.map_err(Error::interrupted)?;
+        self.sender.send_request(request.map(Full::new)).await.map_err(Error::interrupted)
     }
 }

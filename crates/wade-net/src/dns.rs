@@ -76,7 +76,7 @@ impl Dns {
         };
         let found = lookup.await.map_err(|error| match error.is_no_records_found() {
             true => Error::unreachable(format!("{host} has no address in DNS")),
-            false => Error::unreachable(format!("cannot resolve {host}: {error}")),
+            false => Error::interrupted(format!("cannot resolve {host}: {error}")),
         })?;
         Ok(found.into_iter().map(|ip| SocketAddr::new(ip, port)).collect())
     }
@@ -217,6 +217,17 @@ mod tests {
         for (name, address) in [("peer.example", "192.0.2.1:1"), ("synapse.chat", "192.0.2.3:1")] {
             assert_eq!(dns.addresses(name, 1).await.unwrap(), [address.parse().unwrap()]);
         }
+    }
+
+    #[tokio::test]
+    async fn a_silent_name_server_does_not_show_that_a_host_is_gone() {
+        let (world, silent) = (World::new().await, UdpSocket::bind("127.0.0.1:0").await.unwrap());
+        let failure = async |name_servers| {
+            Dns::new(name_servers, Search::Last).addresses("peer.example.", 1).await.unwrap_err()
+        };
+
+        assert!(failure(vec![silent.local_addr().unwrap()]).await.is_interruption());
+        assert!(!failure(world.settings.name_servers.clone()).await.is_interruption());
     }
 
     #[tokio::test]

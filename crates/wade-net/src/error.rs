@@ -9,6 +9,7 @@ use serde::Deserialize;
 
 pub(crate) const TOO_LARGE: &str = "the body is too large";
 pub(crate) const DENIED: &str = "this server's operator does not federate with it";
+const INTERRUPTED: &str = "interrupted";
 
 /// Why a request brought no usable answer.
 #[derive(Debug, thiserror::Error)]
@@ -63,6 +64,12 @@ impl Error {
         matches!(self, Self::BadAnswer(why) if why == TOO_LARGE)
     }
 
+    /// Whether our name server failed, or a connection broke that had been made. Unlike a closed
+    /// port or a name that does not exist, that is no sign that the server is down.
+    pub fn is_interruption(&self) -> bool {
+        matches!(self, Self::Unreachable(why) if why.starts_with(INTERRUPTED))
+    }
+
     /// As much as may be said to whoever chose `server`. Why a connection failed goes to the log
     /// alone, since it would tell them what the name resolves to and which ports are open there.
     pub fn for_caller(&self, server: &ServerName) -> String {
@@ -78,6 +85,10 @@ impl Error {
 
     pub(crate) fn unreachable(cause: impl fmt::Display) -> Self {
         Self::Unreachable(cause.to_string())
+    }
+
+    pub(crate) fn interrupted(cause: impl fmt::Display) -> Self {
+        Self::Unreachable(format!("{INTERRUPTED}: {cause}"))
     }
 
     pub fn bad_answer(cause: impl fmt::Display) -> Self {

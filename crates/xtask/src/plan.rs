@@ -55,6 +55,7 @@ const TIMED: &[&str] = &[
     "a_peer_that_never_tells_a_state_does_not_hold_up_the_first_page",
     "a_rejoin_is_told_to_ask_again_if_one_resident_is_behind",
     "a_repeated_knock_that_crosses_a_leave_is_shown_as_the_room_has_it",
+    "a_restored_server_asks_again_if_a_peers_connection_breaks",
     "a_restored_server_signs_only_once_it_has_its_own_events",
     "a_scroll_that_waits_for_the_resident_ends_when_the_feed_brings_its_page",
     "a_send_does_not_wait_for_a_silent_peer",

@@ -258,6 +258,28 @@ async fn a_silent_peer_is_given_its_ten_seconds_only_once() {
     assert!(after_start.elapsed() < Duration::from_secs(19), "{:?}", after_start.elapsed());
 }
 
+/// Only the hub has Bob's lost messages. The other peer answers at once that we lack nothing.
+#[tokio::test]
+async fn a_restored_server_asks_again_if_a_peers_connection_breaks() {
+    let mut scene = Scene::new(Speaks::Wade).await;
+    let (mut other, others_gate) = scene.world.gated_wade().await;
+    let cleo = other.user("cleo").await;
+    cleo.join(&scene.room, scene.hub.name()).await;
+    cleo.state(&scene.room).await;
+    has_membership(&scene.bob, &scene.room, &cleo, "join").await;
+    other.kill();
+    scene.restore().await;
+    scene.home.kill();
+    scene.gate.shut_out(other.name());
+    others_gate.shut_out(scene.hub.name());
+    other.start().await;
+
+    scene.home.start().await;
+
+    scene.is_refused().await;
+    scene.goes_on_in_order().await;
+}
+
 #[tokio::test]
 async fn once_one_room_proves_that_the_disk_is_old_no_shared_room_signs_before_it_has_caught_up() {
     let mut scene = Scene::new(Speaks::Wade).await;
