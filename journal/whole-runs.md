@@ -54,7 +54,7 @@ In the next run, of `cff28c8b`, `what_a_dead_server_told_only_wade_or_only_synap
 Synapse took over 2 s for each on crowded cores, and was still going on after 120 s. The test now waits for them in order.
 
 The story `a_join_through_a_second_resident_undoes_no_kick` failed in that run too. It needs a kick to be made, and to reach the second resident, within the second after which the joiner turns there.
-The first resident's log shows a fork afterwards, so the second join had crossed the kick, which no joiner can know. The story races a timer of the server, and now has cores of its own.
+The first resident's log shows a fork afterwards, so the second join had crossed the kick, which no joiner can know. The story raced a timer of the server. It now holds back the question to the second resident until that has the kick.
 
 ## What is still at risk
 
