@@ -24,6 +24,9 @@ pub struct Run {
     pub aims: Aims,
     #[serde(default)]
     pub retention: Option<Retention>,
+    /// From when a moderator's server was gone for good, and no notary had its key.
+    #[serde(default)]
+    pub key_lost_at: Option<Time>,
 }
 
 /// The policy under which some servers let old events expire.
@@ -66,6 +69,8 @@ pub struct Aims {
     pub heard_within_ms: Option<u64>,
     /// A joiner has full state within this, in place of ten minutes.
     pub full_within_ms: Option<u64>,
+    /// A joiner's state is flagged as interim for the last time within this.
+    pub unflagged_within_ms: Option<u64>,
 }
 
 /// A machine that took part.

@@ -141,6 +141,9 @@ pub struct RoomUpdate {
     /// `org.riverbendcommons.partial_state`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub partial: Option<bool>,
+    /// `org.riverbendcommons.interim_state`.
+    #[serde(skip_serializing_if = "is_false")]
+    pub interim: bool,
     /// The summary's `m.joined_member_count`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub joined_count: Option<u64>,

@@ -4,13 +4,14 @@
 //! Its limits: the 3 s is judged while the joiner and at least one of its residents stay up and
 //! connected. It covers a refusal, joining, reading and, unless the room is encrypted, sending.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use ruma::events::{StateEventType, room::member::MembershipState};
 
 use super::{
     case::{Case, Participation},
     findings::{Findings, Promise},
+    interim::{self, Flag},
     partial,
     sightings::Sightings,
     streams::Stream,
@@ -18,7 +19,7 @@ use super::{
 use crate::history::{Failure, Join, Members, Sent, ServerKind, Time};
 
 pub(super) const AT_ONCE: Duration = Duration::from_secs(3);
-const FULL_STATE: Duration = Duration::from_secs(600);
+pub(super) const FULL_STATE: Duration = Duration::from_secs(600);
 
 /// One user's way into the room, over however many attempts. `None` is what never happened.
 #[derive(Clone, Copy)]
@@ -31,6 +32,7 @@ pub(crate) struct Arrival<'h> {
     /// When a lazy-loading client first had the room.
     pub room_shown: Option<Time>,
     pub full: Option<Time>,
+    pub flag: Flag,
 }
 
 pub(super) fn judge<'h>(
@@ -46,7 +48,13 @@ pub(super) fn judge<'h>(
         let participations = case.participations.get(join.server.as_str()).into_iter().flatten();
         let participation = { participations }
             .find(|participation| participation.join.is_some_and(|it| std::ptr::eq(it, join)));
-        let arrival = Arrival::new(case, streams, join, participation);
+        // After an empty disk the user has a new client.
+        let spans = participation.map(|participation| {
+            let clients = lazy_streams(streams, join);
+            Vec::from_iter(clients.flat_map(|it| it.interim.during(participation)))
+        });
+        let spans = spans.unwrap_or_default();
+        let arrival = Arrival::new(case, streams, join, participation, &spans);
         let mut judge = Judge { case, arrival: &arrival, findings };
         judge.promptness(streams);
         if let Some(participation) = participation {
@@ -55,6 +63,7 @@ pub(super) fn judge<'h>(
             }
             judge.reading(sightings, participation);
             judge.full_state(participation);
+            interim::judge(case, &arrival, participation, &spans, findings);
         }
         arrivals.push(arrival);
     }
@@ -67,20 +76,21 @@ impl<'h> Arrival<'h> {
         streams: &[Stream],
         join: &'h Join,
         participation: Option<&Participation>,
+        interim: &[Range<Time>],
     ) -> Self {
         let during = |at| participation.is_some_and(|participation| participation.spans(at));
         let sends =
             || case.history.sends.iter().filter(|it| it.user == join.user && during(it.sent));
         let first_due = sends().map(|send| send.due).min();
         let changes = lazy_streams(streams, join).flat_map(|stream| &stream.flags.changes);
+        let full = participation.and_then(|it| partial::full_at(case, streams, &join.server, it));
         Self {
             join,
             returned: participation.map(|participation| participation.from),
             first_send: sends().rfind(|send| Some(send.due) == first_due),
             room_shown: changes.map(|change| change.0).filter(|&at| during(at)).min(),
-            full: participation.and_then(|participation| {
-                partial::full_at(case, streams, &join.server, participation)
-            }),
+            full,
+            flag: Flag::of(interim, full),
         }
     }
 }
@@ -98,6 +108,13 @@ impl Case<'_> {
             Some(MembershipState::Join | MembershipState::Invite) => false,
             _ => rule.as_deref() != Some("public"),
         }
+    }
+
+    /// For how much of `from..until` the joiner could reach a server that had the room's state.
+    pub(super) fn connectivity_of(&self, join: &Join, from: Time, until: Time) -> Duration {
+        let sources: Vec<&str> =
+            self.servers(ServerKind::Founder).chain(join.via.iter().map(String::as_str)).collect();
+        self.outages.connectivity(&join.server, &sources, from, until)
     }
 
     /// Whether the joiner and one of its residents stayed up and connected.
@@ -228,11 +245,8 @@ impl Judge<'_> {
 
     fn full_state(&mut self, participation: &Participation) {
         let (case, Arrival { join, full, .. }) = (self.case, self.arrival);
-        let sources: Vec<&str> =
-            case.servers(ServerKind::Founder).chain(join.via.iter().map(String::as_str)).collect();
         let until = full.unwrap_or(case.end.min(participation.until));
-        let connected =
-            case.outages.connectivity(&join.server, &sources, participation.from, until);
+        let connected = case.connectivity_of(join, participation.from, until);
         if full.is_some() || connected > FULL_STATE {
             self.findings.judged(Promise::Join, 1, "resyncs held to 10 minutes");
         } else if participation.until == Time::NEVER

@@ -7,6 +7,7 @@ mod converge;
 mod coverage;
 mod findings;
 mod first_screen;
+mod interim;
 mod join;
 mod memory;
 mod order;

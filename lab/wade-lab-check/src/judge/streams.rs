@@ -8,6 +8,7 @@ use super::{
     case::Case,
     converge,
     findings::Findings,
+    interim::InterimSpans,
     order::{Senders, Timeline},
     partial::Flags,
     sightings::{Seen, Sightings},
@@ -22,6 +23,7 @@ use crate::{
 pub(crate) struct Stream<'h> {
     pub client: &'h Client,
     pub flags: Flags,
+    pub(super) interim: InterimSpans,
     pub(super) view: View,
     timeline: Timeline,
     seen: Seen,
@@ -74,6 +76,7 @@ impl Stream<'_> {
                 self.flags.restart();
             }
             Some(update) => {
+                self.interim.take(sync.at, update.interim);
                 self.view.apply(case.history, case.oracle, sync.at, update)?;
                 self.flags.take(case, self.client, sync.at, update, &self.view, findings);
                 converge::judge_update(
@@ -99,8 +102,11 @@ pub(super) fn follow<'h>(
     let mut sightings = Sightings::default();
     let mut streams: BTreeMap<_, _> = (case.history.clients.iter())
         .map(|client| {
-            let (flags, view, timeline, seen, unjudged, following) = Default::default();
-            (client.id, Stream { client, flags, view, timeline, seen, unjudged, following })
+            let (flags, interim, view, timeline, seen, unjudged, following) = Default::default();
+            (
+                client.id,
+                Stream { client, flags, interim, view, timeline, seen, unjudged, following },
+            )
         })
         .collect();
     case.history.sightings(|batch| {

@@ -31,6 +31,9 @@ pub struct JoinFigures {
     /// Until its user had the first screen of history.
     pub history_ms: Option<f64>,
     pub full_s: Option<f64>,
+    /// Until the interim flag fell for the last time. `None` if it stood when the run ended.
+    pub unflagged_s: Option<f64>,
+    pub flag_rises: usize,
     pub cpu_s: Option<f64>,
     pub received_mb: Option<f64>,
     pub peak_rss_mib: Option<f64>,
@@ -58,6 +61,8 @@ impl JoinFigures {
             heard_ms: took(speech.heard, MILLISECOND),
             history_ms: took(history_shown(case, arrival.join), MILLISECOND),
             full_s: took(arrival.full, SECOND),
+            unflagged_s: took(arrival.flag.ended, SECOND),
+            flag_rises: arrival.flag.rises,
             cpu_s: cost.map(|it| it.cpu_s),
             received_mb: cost.and_then(|it| it.received_mb),
             peak_rss_mib: cost.map(|it| it.peak_rss_mib),

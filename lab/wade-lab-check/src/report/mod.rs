@@ -82,6 +82,8 @@ pub struct Report {
     pub converse_ms: Option<Spread>,
     pub return_ms: Option<Spread>,
     pub full_state_s: Option<Spread>,
+    /// A flag that still stands counts until the end of the run.
+    pub unflagged_s: Option<Spread>,
     pub send_ms: Option<Spread>,
     /// Sends that never got an event ID, and so are not in `send_ms`.
     pub sends_failed: usize,
@@ -122,6 +124,7 @@ pub(crate) struct Measurements<'h> {
     converse: Samples,
     returns: Samples,
     full_state: Samples,
+    unflagged: Samples,
     send: Samples,
     sends_failed: usize,
     visible: Samples,
@@ -148,6 +151,9 @@ impl<'h> Measurements<'h> {
         let (journeys, sends) =
             (latency::journeys(case, sightings), latency::sends(case, |_| true));
         let joined = arrivals.iter().map(|(it, _)| it).filter(|it| it.returned.is_some());
+        let until = |step: fn(&Arrival) -> Option<Time>| {
+            joined.clone().map(|it| step(it).unwrap_or(case.end).since(it.join.due)).collect()
+        };
         let to_converse = |&(Arrival { join, .. }, spoke): &(Arrival, Option<Time>)| {
             Some(spoke?.max(joins::history_shown(case, join)?).since(join.due))
         };
@@ -155,7 +161,8 @@ impl<'h> Measurements<'h> {
             converse: arrivals.iter().filter_map(to_converse).collect(),
             speak: arrivals.iter().filter_map(|(it, at)| Some((*at)?.since(it.join.due))).collect(),
             returns: return_times(case, sightings).into_iter().collect(),
-            full_state: joined.map(|it| it.full.unwrap_or(case.end).since(it.join.due)).collect(),
+            full_state: until(|it| it.full),
+            unflagged: until(|it| it.flag.ended),
             send: sends.iter().flatten().copied().collect(),
             sends_failed: sends.iter().filter(|took| took.is_none()).count(),
             visible: journeys.iter().map(|journey| journey.visible).collect(),
@@ -212,6 +219,7 @@ impl Report {
             converse_ms: measured.converse.spread(MILLISECOND),
             return_ms: measured.returns.spread(MILLISECOND),
             full_state_s: measured.full_state.spread(SECOND),
+            unflagged_s: measured.unflagged.spread(SECOND),
             send_ms: measured.send.spread(MILLISECOND),
             sends_failed: measured.sends_failed,
             visible_ms: measured.visible.spread(MILLISECOND),
@@ -297,6 +305,7 @@ impl Report {
             spread("Time to converse", self.converse_ms, MILLISECOND),
             spread("Time to return", self.return_ms, MILLISECOND),
             spread("Full state", self.full_state_s, SECOND),
+            spread("Unflagged state", self.unflagged_s, SECOND),
             spread("Send", self.send_ms, MILLISECOND),
             spread("Visible everywhere", self.visible_ms, MILLISECOND),
             spread("Shown to the crowd", self.crowd_ms, MILLISECOND),

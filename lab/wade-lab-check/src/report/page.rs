@@ -128,6 +128,11 @@ fn latencies(measured: &Measurements) -> Markup {
             &measured.speak,
         ),
         ("Full state", "From the join until the room is no longer partial", &measured.full_state),
+        (
+            "Unflagged state",
+            "From the join until the interim flag fell for the last time",
+            &measured.unflagged,
+        ),
         ("Send", "From when a send was due until its event ID", &measured.send),
         (
             "Visible everywhere",

@@ -19,13 +19,15 @@ pub(super) const COSTS: [Column<Cost>; 7] = [
     ("Disk", "MB", |cost| cost.disk_mb),
 ];
 
-pub(super) const JOINS: [Column<JoinFigures>; 10] = [
+pub(super) const JOINS: [Column<JoinFigures>; 12] = [
     ("Joined", "ms", |join| join.returned_ms),
     ("Sent", "ms", |join| join.sent_ms),
     ("Read", "ms", |join| join.read_ms),
     ("Heard", "ms", |join| join.heard_ms),
     ("History", "ms", |join| join.history_ms),
     ("Full", "s", |join| join.full_s),
+    ("Unflagged", "s", |join| join.unflagged_s),
+    ("Flag rose", "times", |join| Some(join.flag_rises as f64)),
     ("CPU", "s", |join| join.cpu_s),
     ("Received", "MB", |join| join.received_mb),
     ("Memory", "MiB", |join| join.peak_rss_mib),

@@ -105,6 +105,13 @@ pub struct Reached {
     pub last_ms: f64,
 }
 
+impl Reached {
+    fn of(step: &'static str, times_ms: &[f64]) -> Option<Self> {
+        let at = |percent| rank(times_ms.iter().copied(), percent);
+        Some(Self { step, half_ms: at(50)?, most_ms: at(90)?, last_ms: at(100)? })
+    }
+}
+
 const REACHED: [Column<Reached>; 3] = [
     ("Half", "ms", |it| Some(it.half_ms)),
     ("90%", "ms", |it| Some(it.most_ms)),
@@ -137,9 +144,15 @@ impl TimeSpent {
     /// `joining` is from the first join until the last joiner had full state.
     pub(super) fn measure(case: &Case, joins: &[JoinFigures], joining: Range<Time>) -> Self {
         let steps = STEPS.into_iter().filter_map(|(step, figure)| {
-            let at = |percent| rank(joins.iter().filter_map(figure), percent);
-            Some(Reached { step, half_ms: at(50)?, most_ms: at(90)?, last_ms: at(100)? })
+            Reached::of(step, &Vec::from_iter(joins.iter().filter_map(figure)))
         });
+        // A flag that still stands counts until the end of the run, or the worst would be left out.
+        let end_s = case.end.since(case.start).as_secs_f64();
+        let full = Vec::from_iter(joins.iter().filter(|it| it.full_s.is_some()));
+        let ended = full.iter().map(|it| 1000.0 * it.unflagged_s.unwrap_or(end_s - it.due_s));
+        let has_ended = full.iter().all(|it| it.unflagged_s.is_some());
+        let step = if has_ended { "The flag has ended" } else { "The flag or the run has ended" };
+        let steps = steps.chain(Reached::of(step, &Vec::from_iter(ended)));
         let mut activities = Vec::new();
         for (span, figure) in SPANS {
             let mut all = Vec::from_iter(joins.iter().filter_map(figure));

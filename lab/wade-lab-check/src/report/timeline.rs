@@ -157,8 +157,9 @@ fn joins(axis: &Axis, measured: &Measurements) -> Option<Markup> {
             @let (due, band) = (arrival.join.due, (number as f64 * row, (row * 0.75).max(1.0)));
             @let after = |at: Option<Time>| at.map_or("—".into(), |at| units::duration(at.since(due)));
             @let tip = format!(
-                "{}: joined {}, spoke {}, full state {}",
+                "{}: joined {}, spoke {}, full state {}, unflagged {}",
                 arrival.join.server, after(arrival.returned), after(*spoke), after(arrival.full),
+                after(arrival.flag.ended),
             );
             @let class = if arrival.full.is_some() { "range" } else { "unfinished" };
             (axis.span(class, (due, arrival.full.unwrap_or(axis.end)), band, &tip))

@@ -4,6 +4,7 @@ mod catch_up;
 mod converge;
 mod coverage;
 mod first_screen;
+mod interim;
 mod join;
 mod order;
 mod partial;

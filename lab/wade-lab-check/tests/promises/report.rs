@@ -152,7 +152,8 @@ fn a_joiners_time_is_split_into_computing_and_waiting() {
         )
     }));
     assert_eq!(figures, ["0.55 0.00 5 100", "5.45 1.83 5 8"]);
-    assert_eq!(spent.steps.last().map(|it| (it.step, it.last_ms)), Some(("Full state", 6000.0)));
+    let steps = Vec::from_iter(spent.steps.iter().map(|it| (it.step, it.last_ms)));
+    assert!(steps.ends_with(&[("Full state", 6000.0), ("The flag has ended", 6000.0)]));
 }
 
 #[test]

@@ -41,6 +41,7 @@ pub(crate) struct Story {
     names: HashMap<&'static str, Id>,
     pub aims: Aims,
     pub retention: Option<Retention>,
+    pub key_lost_at: Option<Time>,
     pub phases: Vec<Phase>,
     pub sends: Vec<Sent>,
     pub joins: Vec<Join>,
@@ -77,6 +78,7 @@ impl Story {
             names: HashMap::new(),
             aims: Aims::default(),
             retention: None,
+            key_lost_at: None,
             sends: Vec::new(),
             joins: Vec::new(),
             probes: Vec::new(),
@@ -263,8 +265,14 @@ impl Story {
         fs::write(folder.path().join("room.jsonl"), lines.join("\n")).expect("it can be written");
         let history =
             Recorder::create(&folder.path().join(FILE_NAME), Clock::start()).expect("it opens");
-        let (aims, retention) = (self.aims, self.retention.clone());
-        history.record(Run { scenario: "<story>".into(), aims, retention, ..Run::default() });
+        let (aims, retention, key_lost_at) = (self.aims, self.retention.clone(), self.key_lost_at);
+        history.record(Run {
+            scenario: "<story>".into(),
+            aims,
+            key_lost_at,
+            retention,
+            ..Run::default()
+        });
         let (id, version) = (self.events.room_id.clone(), self.events.version.to_string());
         history.record(Room { id, version, file: Some("room.jsonl".into()), history_messages: 0 });
         let kinds =

@@ -37,6 +37,8 @@ pub(crate) struct RoomEntry {
     summary: Summary,
     #[serde(rename = "org.riverbendcommons.partial_state")]
     pub(crate) partial: Option<bool>,
+    #[serde(rename = "org.riverbendcommons.interim_state")]
+    pub(crate) interim: bool,
     #[serde(rename = "org.riverbendcommons.withdrawn")]
     withdrawn: Withdrawn,
 }
@@ -165,6 +167,7 @@ impl RoomEntry {
             state: set(&self.state),
             state_after: self.state_after.as_ref().map(set),
             partial: self.partial,
+            interim: self.interim,
             joined_count: self.summary.joined,
             withdrawn_events: self.withdrawn.events.iter().map(|id| Id::of(id)).collect(),
             withdrawn_state: self.withdrawn.state.clone(),

@@ -94,6 +94,7 @@ pub(super) async fn record_run(lab: &Lab, machines: &mut Machines, overhead: Str
         conditions: conditions.chain(remarks.concat()).collect(),
         aims: scenario.aims,
         retention: retention::policy(&lab.plan),
+        key_lost_at: lab.arrivals.key_lost_at.get().copied(),
         left_out: left_out.map(ToString::to_string).collect(),
     });
     Ok(())

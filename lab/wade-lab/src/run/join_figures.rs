@@ -1,4 +1,5 @@
-//! The joins' main figures, told as soon as the load ends or the run is stopped.
+//! The joins' main figures, told as soon as the load ends or the run is stopped, and again if a flag
+//! has risen or fallen since.
 //! The checker works them out again, and alone judges them.
 
 use std::{
@@ -10,12 +11,21 @@ use std::{
 use anyhow::Result;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use wade_lab_check::history::{ClientId, Id, Record, Time};
+use wade_lab_check::history::{Client, ClientId, Id, Members, Record, Time};
 
 use super::Lab;
 use crate::{machines::Machines, plan::Plan};
 
 const TO_SPEAK: Duration = Duration::from_secs(3);
+const HEADINGS: [&str; 7] = [
+    "returned, s",
+    "heard, s",
+    "history, s",
+    "full state, s",
+    "unflagged, s",
+    "flag rose",
+    "memory, MiB",
+];
 
 pub(super) struct JoinFigures(Mutex<Notes>);
 
@@ -25,7 +35,7 @@ struct Notes {
     joins: BTreeMap<String, Steps>,
     /// When each server that is to hear a joiner first had each event.
     heard: HashMap<String, HashMap<Id, Time>>,
-    clients: HashMap<ClientId, String>,
+    clients: HashMap<ClientId, Client>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -37,14 +47,27 @@ struct Steps {
     heard: Option<Time>,
     history: Option<Time>,
     full: Option<Time>,
+    /// When the state last lost its flag, if it has none now.
+    unflagged: Option<Time>,
+    is_interim: bool,
+    flag_rises: u32,
     peak_rss_bytes: Option<u64>,
 }
 
 impl Steps {
-    fn figures(&self) -> [Option<f64>; 5] {
-        let [returned, heard, history, full] = [self.returned, self.heard, self.history, self.full]
-            .map(|at| Some(at?.since(self.due).as_secs_f64()));
-        [returned, heard, history, full, self.peak_rss_bytes.map(|bytes| (bytes >> 20) as f64)]
+    fn figures(&self) -> [Option<f64>; HEADINGS.len()] {
+        let [returned, heard, history, full, unflagged] =
+            [self.returned, self.heard, self.history, self.full, self.unflagged]
+                .map(|at| Some(at?.since(self.due).as_secs_f64()));
+        let rises = self.full.map(|_| self.flag_rises.into());
+        let memory = self.peak_rss_bytes.map(|bytes| (bytes >> 20) as f64);
+        [returned, heard, history, full, unflagged, rises, memory]
+    }
+
+    fn note_flag(&mut self, at: Time, is_interim: bool) {
+        self.flag_rises += u32::from(is_interim && !self.is_interim);
+        self.is_interim = is_interim;
+        self.unflagged = self.unflagged.or(Some(at)).filter(|_| !is_interim);
     }
 }
 
@@ -63,7 +86,7 @@ impl JoinFigures {
             }
         };
         match record {
-            Record::Client(client) => _ = clients.insert(client.id, client.server.clone()),
+            Record::Client(client) => _ = clients.insert(client.id, client.clone()),
             Record::Delivery(it) => hear(&it.to, &it.events, it.at),
             Record::Join(join) => {
                 let new =
@@ -85,12 +108,16 @@ impl JoinFigures {
                 }
             }
             Record::Synced(sync) => {
-                let Some((server, room)) = clients.get(&sync.client).zip(sync.room.as_ref()) else {
+                let Some((client, room)) = clients.get(&sync.client).zip(sync.room.as_ref()) else {
                     return;
                 };
+                let server = &client.server;
                 hear(server, &room.timeline, sync.at);
                 if let Some(steps) = joins.get_mut(server).filter(|_| room.partial != Some(true)) {
                     steps.full.get_or_insert(sync.at);
+                    if client.members == Members::Lazy && !room.left {
+                        steps.note_flag(sync.at, room.interim);
+                    }
                 }
             }
             _ => {}
@@ -106,20 +133,21 @@ impl JoinFigures {
     }
 }
 
-/// Prints the figures once: those of all machines when it is told to, or else, if the run is
+/// Prints the figures: those of all machines when it is told to, or else, if the run is
 /// stopped or fails before that, this machine's when it is dropped.
 pub(super) struct Teller<'l> {
     lab: &'l Lab,
-    has_told: bool,
+    /// When each flag had ended, as last printed.
+    told: Option<Vec<Option<Time>>>,
 }
 
 impl<'l> Teller<'l> {
     pub(super) fn new(lab: &'l Lab) -> Self {
-        Self { lab, has_told: false }
+        Self { lab, told: None }
     }
 
     /// The leader prints them.
-    pub(super) async fn tell(mut self, machines: &mut Machines) -> Result<()> {
+    pub(super) async fn tell(&mut self, machines: &mut Machines) -> Result<()> {
         let figures = &self.lab.join_figures;
         let mut joins = machines.exchange(figures.joins()).await?.concat();
         let ours = Vec::from_iter(joins.iter().map(|(_, join)| figures.heard(join)));
@@ -127,8 +155,8 @@ impl<'l> Teller<'l> {
         for (at, (_, join)) in joins.iter_mut().enumerate() {
             join.heard = heard.iter().find_map(|machine| machine[at]);
         }
-        self.has_told = true;
-        if self.lab.leads() {
+        let flags = Vec::from_iter(joins.iter().map(|(_, join)| join.unflagged));
+        if self.told.replace(flags.clone()) != Some(flags) && self.lab.leads() {
             self.print(joins);
         }
         Ok(())
@@ -141,7 +169,7 @@ impl<'l> Teller<'l> {
 
 impl Drop for Teller<'_> {
     fn drop(&mut self) {
-        if !self.has_told {
+        if self.told.is_none() {
             let mut joins = self.lab.join_figures.joins();
             joins.iter_mut().for_each(|(_, join)| join.heard = self.lab.join_figures.heard(join));
             self.print(joins);
@@ -158,10 +186,11 @@ fn table(mut joins: Vec<(String, Steps)>) -> Vec<String> {
     let is_late = |join: &Steps| join.heard.is_some_and(|at| at.since(join.due) > TO_SPEAK);
     let late = joins.iter().filter(|(_, join)| is_late(join)).count();
     let partial = joins.iter().filter(|(_, join)| join.full.is_none()).count();
-    let line = |name: &str, cells: [String; 5]| {
+    let interim = joins.iter().filter(|(_, join)| join.is_interim).count();
+    let line = |name: &str, cells: [String; HEADINGS.len()]| {
         format!("  {name:<28}{}", cells.map(|cell| format!("{cell:>14}")).concat())
     };
-    let row = |name: &str, figures: [Option<f64>; 5]| {
+    let row = |name: &str, figures: [Option<f64>; HEADINGS.len()]| {
         line(name, figures.map(|it| it.map_or("-".into(), |figure| format!("{figure:.2}"))))
     };
     let rank = |place: fn(usize) -> usize| {
@@ -171,13 +200,13 @@ fn table(mut joins: Vec<(String, Steps)>) -> Vec<String> {
             all.get(place(all.len())).copied()
         })
     };
-    let headings = ["returned, s", "heard, s", "history, s", "full state, s", "memory, MiB"];
     let count = joins.len();
     let mut lines = vec![
         format!(
-            "{count} joins, {late} heard after over {TO_SPEAK:?}, {partial} without full state:"
+            "{count} joins, {late} heard after over {TO_SPEAK:?}, {partial} without full state, \
+             {interim} with an interim one:"
         ),
-        line("", headings.map(String::from)),
+        line("", HEADINGS.map(String::from)),
     ];
     lines.extend(joins.iter().map(|(server, join)| row(server, join.figures())));
     lines.push(row("median", rank(|count| count / 2)));
@@ -193,13 +222,21 @@ mod tests {
     fn a_join_that_never_turned_full_has_its_line_and_is_counted() {
         let at = |ms| Some(Time(0) + Duration::from_millis(ms));
         let stuck = Steps { returned: at(900), heard: at(3500), ..Steps::default() };
-        let done = Steps { returned: at(1100), full: at(20_000), ..Steps::default() };
+        let mut done = Steps { returned: at(1100), full: at(20_000), ..Steps::default() };
+        for (s, is_interim) in
+            [(20, true), (21, true), (25, false), (30, true), (35, false), (40, false)]
+        {
+            done.note_flag(Time(0) + Duration::from_secs(s), is_interim);
+        }
 
         let lines = table(vec![("stuck".into(), stuck), ("done".into(), done)]);
 
         let words = |at: usize| Vec::from_iter(lines[at].split_whitespace()).join(" ");
-        assert_eq!(lines[0], "2 joins, 1 heard after over 3s, 1 without full state:");
-        assert_eq!(words(2), "stuck 0.90 3.50 - - -");
-        assert_eq!(words(5), "worst 1.10 3.50 - 20.00 -");
+        assert_eq!(
+            lines[0],
+            "2 joins, 1 heard after over 3s, 1 without full state, 0 with an interim one:"
+        );
+        assert_eq!(words(2), "stuck 0.90 3.50 - - - - -");
+        assert_eq!(words(5), "worst 1.10 3.50 - 20.00 35.00 2.00 -");
     }
 }

@@ -1,6 +1,6 @@
 //! The main job: a user on a cold server joins the room, speaks, and waits for its full state.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::OnceLock, time::Duration};
 
 use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
@@ -9,7 +9,7 @@ use tokio::{
     sync::watch,
     time::{sleep, timeout},
 };
-use wade_lab_check::history::{Answer, Failure, Join, Members, Probe, Question, Time};
+use wade_lab_check::history::{Answer, Join, Members, Probe, Question, Time};
 use wade_lab_faults::HostId;
 
 use super::{
@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// The promised ten minutes, and enough beyond them to show that the promise was broken.
-const GIVE_UP: Duration = Duration::from_secs(630);
+pub(super) const GIVE_UP: Duration = Duration::from_secs(630);
 /// How long a user who leaves stays away.
 const AWAY: Duration = Duration::from_secs(2);
 /// In a large room, one joiner in this many also has a client that asks for all members.
@@ -59,6 +59,8 @@ pub(crate) struct Arrivals {
     here: Mutex<BTreeMap<HostId, Arrival>>,
     /// Those of all machines, as of when these last compared notes.
     pub(super) everywhere: watch::Sender<BTreeMap<HostId, Arrival>>,
+    /// See [`wade_lab_check::history::Run::key_lost_at`].
+    pub(super) key_lost_at: OnceLock<Time>,
 }
 
 impl Arrivals {
@@ -125,7 +127,7 @@ pub(super) async fn arrive(lab: &Lab, node: &Node, plan: &PlannedJoin, mut due: 
         // A large room takes seconds to reach a client that asks for all members.
         let full = async {
             for sight in &mut sights {
-                sight.wait_for(|&sight| sight == Sight::Full).await.ok()?;
+                sight.wait_for(|&sight| sight >= Sight::Interim).await.ok()?;
                 lab.arrivals.note_full_state(plan.joiner, lab.recorder.now());
             }
             Some(())
@@ -213,10 +215,6 @@ impl Joiner<'_> {
             }
             match outcome {
                 Err(failure) if is_passing(&failure) => backoff.wait().await,
-                // A resident that does not serve the room yet says this, and the wait is what is measured.
-                Err(Failure::Refused { status: 404, .. }) if self.plan.follows.is_some() => {
-                    backoff.wait().await;
-                }
                 outcome => return outcome.ok(),
             }
         }

@@ -6,6 +6,7 @@ mod facts;
 mod failover;
 mod faults;
 mod first_screen;
+mod interim;
 mod join_figures;
 mod joiner;
 mod ledger;
@@ -90,7 +91,7 @@ pub(crate) async fn conduct(lab: &Arc<Lab>, machines: &mut Machines, ending: End
     let crowd = Crowd::gather(lab).await?;
     let side_room = SideRoom::open(lab, machines).await?.play(lab);
     let overhead = meter::Overhead::begin(lab);
-    let teller = join_figures::Teller::new(lab);
+    let mut teller = join_figures::Teller::new(lab);
     let load = stages::load(lab, machines, ending).await;
     let overhead = overhead.end(lab);
     // Every machine finds a plain failure at the same step, so they can still compare notes.
@@ -99,6 +100,8 @@ pub(crate) async fn conduct(lab: &Arc<Lab>, machines: &mut Machines, ending: End
     }
     let senders = load?;
     let unseen = stages::settle(lab, machines, senders).await?;
+    interim::wait(lab, machines).await?;
+    teller.tell(machines).await?;
     untold::record(lab).await;
 
     drop(side_room);

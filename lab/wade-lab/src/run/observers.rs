@@ -26,10 +26,11 @@ const LONG_POLL: Duration = Duration::from_secs(30);
 const REFUSALS: u32 = 24;
 
 /// How a client was last shown the room.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Sight {
     Nothing,
     Partial,
+    Interim,
     Full,
 }
 
@@ -37,7 +38,14 @@ pub(crate) struct Observers {
     recorder: Recorder,
     ledger: Arc<Ledger>,
     next_id: AtomicU32,
-    clients: Mutex<HashMap<HostId, JoinSet<()>>>,
+    clients: Mutex<HashMap<HostId, Clients>>,
+}
+
+/// Those of one server.
+#[derive(Default)]
+struct Clients {
+    tasks: JoinSet<()>,
+    lazy: Option<watch::Receiver<Sight>>,
 }
 
 impl Observers {
@@ -54,8 +62,20 @@ impl Observers {
         let (sight, seen) = watch::channel(Sight::Nothing);
         let (recorder, ledger) = (self.recorder.clone(), self.ledger.clone());
         let observer = Observer { id, host, user, members, sight, recorder, ledger };
-        self.clients.lock().entry(host).or_default().spawn(observer.run());
+        let mut clients = self.clients.lock();
+        let clients = clients.entry(host).or_default();
+        clients.tasks.spawn(observer.run());
+        if members == Members::Lazy {
+            clients.lazy = Some(seen.clone());
+        }
         seen
+    }
+
+    /// Whether a server's lazy-loading client was last shown the interim flag.
+    pub(crate) fn is_interim(&self, host: HostId) -> bool {
+        let clients = self.clients.lock();
+        let sight = clients.get(&host).and_then(|it| it.lazy.as_ref());
+        sight.is_some_and(|sight| *sight.borrow() == Sight::Interim)
     }
 
     /// Ends the clients of a server whose accounts are gone.
@@ -119,6 +139,7 @@ impl Observer {
                 self.sight.send_replace(match room.partial {
                     _ if room.left => Sight::Nothing,
                     Some(true) => Sight::Partial,
+                    _ if room.interim => Sight::Interim,
                     _ => Sight::Full,
                 });
             }

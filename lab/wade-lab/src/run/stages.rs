@@ -22,7 +22,7 @@ use wade_lab_faults::HostId;
 use wade_lab_room::Traffic;
 
 use super::{
-    Ending, Lab, audit, faults,
+    Ending, Lab, audit, faults, interim,
     joiner::{self, Arrival, Step},
     ledger::{Made, Maker, Unseen},
     level::Level,
@@ -33,7 +33,7 @@ use super::{
 };
 use crate::{machines::Machines, plan::Role};
 
-const TICK: Duration = Duration::from_millis(250);
+pub(super) const TICK: Duration = Duration::from_millis(250);
 /// Lets every machine hear when the load starts before it does.
 const NOTICE: Duration = Duration::from_millis(500);
 /// For what follows the last event, such as a client's correction of the state.
@@ -50,6 +50,8 @@ struct Notes {
     faults_ended: bool,
     /// Whether the scenario wants the load to go on for a server that is behind.
     is_catching_up: bool,
+    /// Whether it wants that for a joiner whose state is interim.
+    is_interim: bool,
     arrivals: Vec<(HostId, Arrival)>,
     deaths: Vec<String>,
 }
@@ -64,6 +66,9 @@ pub(super) async fn load(
     let scenario = &lab.plan.scenario;
     let start = machines.exchange(lab.recorder.now()).await?.into_iter().max().unwrap_or_default();
     let start = start + NOTICE;
+    if let Some(after) = interim::key_lost_after(&lab.plan) {
+        lab.arrivals.key_lost_at.get_or_init(|| start + after);
+    }
     let mut joins = JoinSet::new();
     for join in &lab.plan.joins {
         let Some(node) = lab.nodes.get(&join.joiner).cloned() else { continue };
@@ -87,6 +92,7 @@ pub(super) async fn load(
             events: lab.ledger.made_count(),
             faults_ended: faults.is_finished(),
             is_catching_up: scenario.aims.catch_up && !level.is_steady(lab).await,
+            is_interim: interim::needs_load(lab),
             arrivals: lab.arrivals.all(),
             deaths: lab.deaths.lock().clone(),
         };
@@ -105,7 +111,7 @@ pub(super) async fn load(
         let is_catching_up = notes.iter().any(|it| it.is_catching_up);
         let extra = if is_catching_up { scenario.settling_timeout } else { Duration::ZERO };
         if notes[0].now >= start + scenario.duration + extra
-            && notes.iter().all(|it| it.faults_ended)
+            && notes.iter().all(|it| it.faults_ended && !it.is_interim)
             && arrivals.values().all(|it| it.step >= Step::Full)
         {
             break;
