@@ -82,9 +82,11 @@ impl LinkedAccounts {
             user.filter(|user| user.localpart() == name)
         });
         let (id, subject) = (provider.id.clone(), person.subject.clone());
-        let choose = move |store: &Store| match (store.lost_link(&id, &subject)?, named) {
-            (None, Some(named)) => Ok((!store.has_lost_link(&named)?).then_some(named)),
-            (lost, _) => wade_store::Result::Ok(lost),
+        let choose = move |store: &Store| -> wade_store::Result<_> {
+            Ok(match (store.lost_link(&id, &subject)?, named) {
+                (None, Some(named)) => (!store.has_lost_link(&named)?).then_some(named),
+                (lost, _) => lost,
+            })
         };
         Ok(self.store.read(choose).await?)
     }

@@ -59,6 +59,7 @@ fn no_seed_breaks_a_promise() {
             "held to history visibility",
             "parents invented",
             "contents of state events compared",
+            "left to another server",
         ];
         for ordeal in ordeals.into_iter().chain([": relay", ": carry", ": chunk"]) {
             assert!(report.contains(ordeal), "there were no {ordeal}:\n{report}");

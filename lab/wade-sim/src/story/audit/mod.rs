@@ -133,6 +133,7 @@ pub(super) async fn all(world: &World, not_shown: &[&Person]) -> Result<()> {
     a_latecomer_joins(world, record, room, world.latecomer.host, speaker).await?;
     disclosed::check_latecomer(world, record).await?;
     a_removed_user_is_not_heard(world, &active).await?;
+    withheld.extend(saved::ask_for_stripped(world, record, room).await?);
     saved::check_withheld(world, record, &withheld).await?;
     open_bugs::check_none_was_met(world)
 }

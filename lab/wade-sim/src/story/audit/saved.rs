@@ -191,6 +191,35 @@ impl Withheld<'_> {
     }
 }
 
+/// Each plain member asks each other member for a message that it may read, and that the other holds stripped.
+/// The result is for [`check_withheld`].
+pub(super) async fn ask_for_stripped<'a>(
+    world: &World,
+    record: &'a Record,
+    room: &Room<'_>,
+) -> Result<Vec<Withheld<'a>>> {
+    let (members, mut withheld) = (room.servers(), Vec::new());
+    for &asker in members.iter().filter(|&&it| world.servers[it].manner != Manner::Wade) {
+        for &host in &members {
+            let Some(entry) = record.entries().find(|it| {
+                it.pdu.kind == MESSAGE
+                    && it.stripped_at.contains(&host)
+                    && it.holders.contains_key(&asker)
+                    && !it.stripped_at.contains(&asker)
+            }) else {
+                continue;
+            };
+            let event = Withheld { host, asker, entry };
+            if matches!(ask(world, host, asker, &entry.pdu).await?, Answer::AskAgain)
+                && event.is_left_to_another(world, record).await?
+            {
+                withheld.push(event);
+            }
+        }
+    }
+    Ok(withheld)
+}
+
 /// However long the asker has waited, it gets no blank copy of what is still left to another server, and
 /// the rest is served. This comes last, so that its wait helps no other check.
 pub(super) async fn check_withheld(
