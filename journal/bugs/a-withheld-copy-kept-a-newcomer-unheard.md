@@ -8,8 +8,6 @@
 
 **The fix.** A copy is withheld from a peer for five minutes at most. A restart begins them anew.
 
-**The test.** `each_peers_wait_for_each_whole_copy_ends_however_often_it_asks`.
-
 **The first message.** If the newcomer went on speaking meanwhile, Synapse took the later messages across the hole, and the first missed its syncs. It crosses only from the third event after the join.
 So where history is hidden from us, two dummy events go ahead of our first. They are signed with it and not at the join, so that a user who never speaks costs the room nothing.
 The five minutes stay, since a message whose content we still seek makes a hole that no dummy covers.
