@@ -12,6 +12,8 @@ A whole run has both stores, the stories and the tests against other programs.
 | `ee9ea74d` | 8 cores, ended by mistake; then the new tests on four more | 107 and 581 | 0 | |
 | `e15884bf` | CI, beside other builds | all | 7 | [Four causes](#the-first-run-of-the-merged-fixes), each of which showed in every run of its test |
 | `cff28c8b` | CI, beside other tests at a load of up to 350 | all | 2 | A wait for Synapse, and a story that races a timer, both [below](#the-first-run-of-the-merged-fixes) |
+| `3f5e842b` | CI, on a quiet machine, in 24:37 | all | 0 | |
+| `3f5e842b` | CI, from a clean clone, in 26:54 | all | 0 | |
 
 ## Five that failed by chance
 
@@ -52,7 +54,7 @@ In the next run, of `cff28c8b`, `what_a_dead_server_told_only_wade_or_only_synap
 Synapse took over 2 s for each on crowded cores, and was still going on after 120 s. The test now waits for them in order.
 
 The story `a_join_through_a_second_resident_undoes_no_kick` failed in that run too. It needs a kick to be made, and to reach the second resident, within the second after which the joiner turns there.
-The first resident's log shows a fork afterwards, so the second join had crossed the kick, which no joiner can know. The story races a timer of the server, and now has cores of its own.
+The first resident's log shows a fork afterwards, so the second join had crossed the kick, which no joiner can know. The story raced a timer of the server. It now holds back the question to the second resident until that has the kick.
 
 ## What is still at risk
 
