@@ -18,7 +18,7 @@ use self::{history::History, judge::Case, oracle::Oracle, report::Measurements};
 pub use self::{
     judge::{CatchUp, Findings, Fork, Overload, Overturned, Promise, Tally, Violation},
     oracle::{Confirmation, GivenStates, NamedState, Verdict, WholeRoom},
-    report::{Cost, Hospitality, JoinFigures, Outcome, Report, Role, Spread, TimeSpent},
+    report::{Cost, Hospitality, JoinFigures, Laggard, Outcome, Report, Role, Spread, TimeSpent},
 };
 
 /// Why there is no verdict at all.

@@ -12,21 +12,22 @@ use crate::{
 };
 
 /// How one message spread. A server's clock stops while it is out of the sender's reach, and no longer.
-pub(super) struct Journey {
+pub(super) struct Journey<'h> {
     pub due: Time,
     /// Until the last server showed it.
     pub visible: Duration,
+    pub last: &'h str,
     /// The longest that a server went without showing it while it could have had it.
     pub stall: Duration,
 }
 
-pub(super) fn journeys(case: &Case, sightings: &Sightings) -> Vec<Journey> {
+pub(super) fn journeys<'h>(case: &Case<'h>, sightings: &Sightings) -> Vec<Journey<'h>> {
     let messages: Vec<(Ix, &Made)> =
         case.messages().filter(|(_, made)| made.due >= case.start).collect();
     messages.into_par_iter().filter_map(|(ix, made)| journey(case, sightings, ix, made)).collect()
 }
 
-fn journey(case: &Case, sightings: &Sightings, ix: Ix, made: &Made) -> Option<Journey> {
+fn journey<'h>(case: &Case<'h>, sightings: &Sightings, ix: Ix, made: &Made) -> Option<Journey<'h>> {
     let real = case.participations.keys().filter_map(|&server| {
         let participation = case
             .participation_at(server, made.due)
@@ -48,10 +49,11 @@ fn journey(case: &Case, sightings: &Sightings, ix: Ix, made: &Made) -> Option<Jo
     let (source, since) = made.source;
     let waits = real.chain(stand_ins).map(|(server, shown)| {
         let wait = |from| case.outages.connectivity(server, &[source], from, shown);
-        (wait(made.due), wait(since))
+        ((wait(made.due), server), wait(since))
     });
-    let (visible, stall) = waits.reduce(|one, other| (one.0.max(other.0), one.1.max(other.1)))?;
-    Some(Journey { due: made.due, visible, stall })
+    let ((visible, last), stall) =
+        waits.reduce(|one, other| (one.0.max(other.0), one.1.max(other.1)))?;
+    Some(Journey { due: made.due, visible, last, stall })
 }
 
 /// For each scheduled send that is `wanted`, how long its event ID took, if it came.

@@ -3,6 +3,7 @@
 mod chart;
 mod cost;
 mod joins;
+mod laggards;
 mod latency;
 mod page;
 mod spread;
@@ -19,6 +20,7 @@ pub(crate) use self::page::page;
 pub use self::{
     cost::{Cost, Role},
     joins::{Hospitality, JoinFigures},
+    laggards::Laggard,
     spread::Spread,
     time_spent::TimeSpent,
 };
@@ -88,6 +90,7 @@ pub struct Report {
     /// Sends that never got an event ID, and so are not in `send_ms`.
     pub sends_failed: usize,
     pub visible_ms: Option<Spread>,
+    pub laggards: Vec<Laggard>,
     /// For each answer to one of the crowd, from when the oldest of its news was due.
     pub crowd_ms: Option<Spread>,
     pub stall_ms: Option<f64>,
@@ -119,7 +122,7 @@ pub(crate) struct Measurements<'h> {
     joins: Vec<JoinFigures>,
     hospitality: Option<Hospitality>,
     time_spent: Option<TimeSpent>,
-    journeys: Vec<Journey>,
+    journeys: Vec<Journey<'h>>,
     speak: Samples,
     converse: Samples,
     returns: Samples,
@@ -138,7 +141,7 @@ pub(crate) struct Measurements<'h> {
 }
 
 impl<'h> Measurements<'h> {
-    pub(crate) fn take(case: &Case, judgement: &Judgement<'h>) -> Self {
+    pub(crate) fn take(case: &Case<'h>, judgement: &Judgement<'h>) -> Self {
         let sightings = &judgement.sightings;
         let take_apart = |arrival| {
             let speech = Speech::of(case, sightings, arrival);
@@ -223,6 +226,7 @@ impl Report {
             send_ms: measured.send.spread(MILLISECOND),
             sends_failed: measured.sends_failed,
             visible_ms: measured.visible.spread(MILLISECOND),
+            laggards: laggards::find(&measured.journeys, case.start),
             crowd_ms: measured.crowd.spread(MILLISECOND),
             stall_ms: stall.map(in_ms),
             echo_ms: measured.service.echo.map(in_ms),
@@ -386,6 +390,7 @@ impl fmt::Display for Report {
         }
         write!(f, "\n{joins}")?;
         self.time_spent.iter().try_for_each(|it| it.fmt(f))?;
+        laggards::table(&self.laggards).fmt(f)?;
         costs.fmt(f)?;
         for (&promise, tally) in &self.findings.promises {
             let verdict = self.verdict(promise);

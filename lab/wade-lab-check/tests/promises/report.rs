@@ -84,6 +84,16 @@ fn an_outage_is_taken_out_of_a_wait_but_does_not_hide_it() {
 }
 
 #[test]
+fn the_server_that_makes_a_message_late_everywhere_is_named() {
+    let mut story = Story::honest();
+    assert_eq!(story.judge().laggards, []);
+    story.sync(HUB, "second").0 = ms(8500);
+    let laggards = story.judge().laggards;
+    let figures = laggards.iter().map(|it| (&*it.server, it.messages, it.longest_s));
+    assert_eq!(Vec::from_iter(figures), [("hub", 1, 5.8)]);
+}
+
+#[test]
 fn a_joiner_who_is_never_heard_has_not_spoken_until_the_end() {
     let mut story = Story::honest();
     story.sync(FAR, "hello").1.timeline.clear();

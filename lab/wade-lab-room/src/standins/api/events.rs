@@ -1,6 +1,7 @@
 //! Serving events and state to the servers that are in the room.
 
 use bytes::Bytes;
+use parking_lot::RwLock;
 use ruma::OwnedEventId;
 use serde::Deserialize;
 use serde_json::json;
@@ -65,17 +66,20 @@ pub(super) fn state(replica: &Replica, visit: &Visit) -> Result<Reply, Refusal> 
         .with_list("auth_chain", visit.pdus(replica, &replica.graph.auth_chain(&state))))
 }
 
-pub(super) fn state_ids(replica: &Replica, visit: &Visit) -> Result<Reply, Refusal> {
-    let state = visit.state_before(replica, visit.find(replica, visit.query.one("event_id")?)?);
+/// It reads in short turns, since every stand-in of the shard waits while an event waits to be written.
+pub(super) fn state_ids(replica: &RwLock<Replica>, visit: &Visit) -> Result<Reply, Refusal> {
+    let event = visit.find(&replica.read(), visit.query.one("event_id")?)?;
+    let state = visit.state_before(&replica.read(), event);
+    let chain = replica.read().graph.auth_chain(&state);
     // One piece for the whole list, as an ID is smaller than the bookkeeping of a piece.
     let ids = |events: &[Index]| {
-        let ids: Vec<_> = events.iter().map(|&index| &replica.graph[index].node.id).collect();
+        let ids: Vec<_> = events.iter().map(|&index| replica.read().graph[index].node.id).collect();
         let list = Bytes::from(serde_json::to_vec(&ids).expect("IDs are strings"));
         vec![list.slice(1..list.len() - 1)]
     };
     Ok(Reply::from(json!({}))
         .with_list("pdu_ids", ids(&state))
-        .with_list("auth_chain_ids", ids(&replica.graph.auth_chain(&state))))
+        .with_list("auth_chain_ids", ids(&chain)))
 }
 
 impl Visit {

@@ -81,7 +81,7 @@ impl Api {
         if visit.query.all("omit_members").any(|value| value == "true") {
             Ok(partial_state(&self.replica.read(), &visit, index))
         } else {
-            at_length(&self.replica, move |replica| Ok(full_state(replica, &visit, index))).await
+            at_length(&self.replica, move |it| Ok(full_state(&it.read(), &visit, index))).await
         }
     }
 }

@@ -144,10 +144,10 @@ impl Api {
                 events::backfill(&self.room(room)?.read(), &visit)
             }
             (&Method::GET, ["v1", "state", room]) => {
-                at_length(self.room(room)?, move |replica| events::state(replica, &visit)).await
+                at_length(self.room(room)?, move |it| events::state(&it.read(), &visit)).await
             }
             (&Method::GET, ["v1", "state_ids", room]) => {
-                at_length(self.room(room)?, move |replica| events::state_ids(replica, &visit)).await
+                at_length(self.room(room)?, move |it| events::state_ids(it, &visit)).await
             }
             // The stand-ins' users have neither profiles nor devices.
             (&Method::GET, ["v1", "query", "profile"]) => Ok(json!({}).into()),
@@ -170,9 +170,9 @@ impl Api {
 /// Runs work that takes time in proportion to the room's state, off the threads that serve.
 async fn at_length(
     replica: &Arc<RwLock<Replica>>,
-    work: impl FnOnce(&Replica) -> Result<Reply, Refusal> + Send + 'static,
+    work: impl FnOnce(&RwLock<Replica>) -> Result<Reply, Refusal> + Send + 'static,
 ) -> Result<Reply, Refusal> {
     let replica = replica.clone();
-    let done = tokio::task::spawn_blocking(move || work(&replica.read())).await;
+    let done = tokio::task::spawn_blocking(move || work(&replica)).await;
     done.map_err(|why| Refusal::new(StatusCode::INTERNAL_SERVER_ERROR, "M_UNKNOWN", why))?
 }
