@@ -76,11 +76,35 @@ In a storm on links of 12.5 MB/s, three founders of twenty were cut to 0.5 MB/s 
 
 Those are single runs on a busy machine, and the four changes were not measured apart. **Doubling the growth** from its first step, in place of half as much again, let a slow link's queue reach 0.5 s in the model.
 
+## A delay must be explained by our bytes
+
+Those rules still [cut the pace to its floor among slow peers](bugs/slow-peers-passed-for-a-slow-link.md), and it grew only after rounds under 30 ms late. They are replaced by one.
+
+A round's answer proves that all before it has left. So the next round can have queued only behind the bytes in between, and those need no longer than they take at the most that the link has carried.
+Whatever delay is beyond that is *noise*, and twice the noise is not held against the link.
+
+- A late round cuts the pace and pauses, as before. The pause makes the round after next an experiment: little was sent, so any delay that is left is noise. If that covers the delay which caused the cut, the cut is undone.
+- The next answer ends any pause, late or not. The pace is never halved, and never goes below nine tenths of what was carried. If it was not in use, that is the most since it last was, as BBR treats samples that the application has limited.
+- Noise falls by an eighth with each quicker round, and lapses after 10 s, since a standing queue would otherwise hide behind it.
+- Pushes may run ahead by as much as our own tasks have just been late. With 20 ms, a server that woke 100 ms late used a sixth of its pace, which so could not grow.
+
+| on virtual time, with the real prober | before | after |
+|---|---|---|
+| A burst of 10 MB/s on a fast link, after 6 s in which all peers were 200 ms late | 0.37 MB/s | 10 MB/s |
+| The queue of a home line, when two of the four probed peers take 9 s | 38 s | 0.11 s |
+| 256 callers at the lowest pace | 2.0 s | 1.0 s |
+
+| what failed, in the models | |
+|---|---|
+| Forgetting a cut at the first round that was within the noise | The experiment had not happened yet. The burst got 4.7 MB/s among unevenly slow peers. |
+| Growing ever faster while rounds were within the noise | A home line among slow peers had a queue of 1.9 s. It is 0.57 s now that only a prompt round, or more carried than before, speeds the growth. |
+| The kernel's round-trip time, which no processor delays (not built) | It ends at the nearest proxy, as the lab's links are. |
+
 ## What stands in the way
 
 - The residents' messages alone fill two thirds of their links, and the resync takes a fifth. So while the resync lasts a message needs 10 s to reach half of the peers, and 45 s and more to reach the last. Loads then run out, which makes the 8% of copies. Ten parents are 470 of an event's 1,100 bytes. Citing three was not tried, since it widens the graph.
 - Delegates get equal shares whatever their links, and the resident that serves the state gets no less.
 - A peer that is pushed a join ahead of a backlog lacks some of its ancestors. Synapse has asked for those when another server built on them. The lab's stand-ins never ask, so that cost is not in these figures.
-- Peers that are all short of processors at once, as on one overloaded machine, pass for a slow link while that lasts.
+- While all probed peers are slow, a slow link's queue may be twice as long as their delay. Traffic that we do not count, such as another program's, passes for noise.
 - In a model, a link that suddenly falls to a third takes up to 40 s to get its queue short again.
 - A witness that falsely says that it is at work holds a share for 49 s, where any other delegate does for 12. It could as well say that it had delivered, which takes longer still to find out.

@@ -10,11 +10,11 @@ use std::{mem, sync::Arc, time::Duration};
 
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{
-    sync::{Mutex as AsyncMutex, Notify},
+    sync::{Notify, Semaphore},
     time::{self, Instant},
 };
 
-use self::gauge::{Gauge, Queue, Round, SLOWEST};
+use self::gauge::{Gauge, Round, SLOWEST};
 
 /// Whole states go as fast as the link carries, up to more than a small server can check and store.
 const BYTES_PER_SECOND: u32 = 16_000_000;
@@ -38,6 +38,13 @@ const LONGEST_IN_ONE_GO: usize = 128 << 10;
 /// So much may be queued when a push starts, which covers the timer's coarseness.
 const BURST: Duration = Duration::from_millis(20);
 
+/// Each turn that is passed on waits for a processor, so with one a busy server would admit only a few a second.
+const CALLERS_AT_ONCE: usize = 16;
+/// The listener lets 256 callers wait. So however slow the link seems, all the servers of a large room are
+/// admitted within the ten seconds for which Synapse waits for a key.
+const LONGEST_WAIT_OF_A_CALLER: Duration = Duration::from_secs(1);
+const CALLER_BYTES: usize = HANDSHAKE_BYTES + 2 * HEAD_BYTES;
+
 /// The link is probed while so many more bytes have been booked than the slowest link would carry.
 const WORTH_PROBING: usize = 32_000;
 /// A pace that no probe has confirmed for so long is forgotten.
@@ -55,8 +62,8 @@ pub struct Uplink(Arc<Shared>);
 struct Shared {
     books: Mutex<Books>,
     was_booked: Notify,
-    /// Held by the caller whose handshake is next.
-    callers: AsyncMutex<()>,
+    /// Held by the callers whose handshakes are next.
+    callers: Semaphore,
 }
 
 struct Books {
@@ -76,6 +83,8 @@ struct Books {
     drained: Instant,
     /// When a push last had to wait.
     push_held: Option<Instant>,
+    /// [`BURST`], or as late as our tasks have just been waking. The link would be idle meanwhile.
+    burst: Duration,
 }
 
 struct Account {
@@ -100,11 +109,10 @@ impl Uplink {
             last_round: now,
             drained: now,
             push_held: None,
+            burst: BURST,
         };
-        Self(
-            Shared { books: books.into(), was_booked: Notify::new(), callers: AsyncMutex::new(()) }
-                .into(),
-        )
+        let callers = Semaphore::new(CALLERS_AT_ONCE);
+        Self(Shared { books: books.into(), was_booked: Notify::new(), callers }.into())
     }
 
     /// How long a piece of a whole state would have to wait.
@@ -133,7 +141,7 @@ impl Uplink {
         books.pushes.book(now, bytes, rate);
         let share = books.share_of_pushes.max(now) + time_for(bytes, LEAST_FOR_PUSHES * rate);
         books.share_of_pushes = share.min(books.pushes.free);
-        let wait = books.share_of_pushes - (now + BURST);
+        let wait = books.share_of_pushes - (now + books.burst);
         if !wait.is_zero() {
             books.held_until = books.held_until.max(now + wait);
             books.push_held = Some(now);
@@ -144,11 +152,14 @@ impl Uplink {
     /// Waits until there is room to shake hands with a caller and answer it. Thousands call at once for
     /// a newcomer's key, and its own first requests must not queue behind them.
     pub async fn admit_caller(&self) {
-        let _turn = self.0.callers.lock().await;
-        let wait = self.book_push(HANDSHAKE_BYTES + 2 * HEAD_BYTES);
-        if !wait.is_zero() {
-            time::sleep(wait).await;
-        }
+        let room = async {
+            let _turn = self.0.callers.acquire().await;
+            let wait = self.book_push(CALLER_BYTES);
+            if !wait.is_zero() {
+                time::sleep(wait).await;
+            }
+        };
+        time::timeout(LONGEST_WAIT_OF_A_CALLER, room).await.ok();
         self.note(HANDSHAKE_BYTES);
     }
 
@@ -187,23 +198,20 @@ impl Uplink {
 
     pub(crate) fn end_round(&self, round: Round) {
         let (now, mut books) = (Instant::now(), self.0.books.lock());
-        let queue = books.gauge.hear(round);
+        let is_ours = books.gauge.hear(round);
         let rate = books.gauge.bytes_per_second();
-        tracing::debug!(?round, rate, "the uplink was probed");
-        match queue {
-            // What was sent behind the probes is still queued, and goes before anything that is paced.
-            Queue::Ours { round_trip } => {
-                let queue = time_for((books.sent - round.sent) as usize, rate).min(LONGEST_DRAIN);
-                books.drained = now + queue.saturating_sub(round_trip);
-                books.pushes.free = books.pushes.free.max(books.drained);
-                books.states.free = books.states.free.max(books.drained);
-            }
-            Queue::Drained => {
-                let early = mem::replace(&mut books.drained, now) - now;
-                books.pushes.free -= early;
-                books.states.free -= early;
-            }
-            Queue::Unknown => {}
+        tracing::debug!(?round, rate, is_ours, "the uplink was probed");
+        books.burst = round.stalled.clamp(BURST, LONGEST_WAY_MADE);
+        // Whatever was queued before these probes is gone.
+        let early = mem::replace(&mut books.drained, now) - now;
+        books.pushes.free -= early;
+        books.states.free -= early;
+        // What was sent behind them is still queued, and goes before anything that is paced.
+        if is_ours {
+            let queue = time_for((books.sent - round.sent) as usize, rate).min(LONGEST_DRAIN);
+            books.drained = now + queue.saturating_sub(books.gauge.round_trip());
+            books.pushes.free = books.pushes.free.max(books.drained);
+            books.states.free = books.states.free.max(books.drained);
         }
     }
 

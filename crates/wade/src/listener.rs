@@ -1,12 +1,17 @@
 //! Accepts connections and serves HTTP on them until the server stops.
 
+mod dropped;
+
 use std::{
     convert::Infallible,
     io::ErrorKind,
     net::SocketAddr,
     os::fd::AsFd,
     pin::Pin,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     task::{self, Poll},
     time::Duration,
 };
@@ -26,7 +31,7 @@ use tokio::{
     io::{self, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpSocket, TcpStream},
     sync::Semaphore,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -36,11 +41,14 @@ use wade_limits::sizes;
 use wade_net::Uplink;
 use wade_tasks::{Side, give_way, may_give_way, shake_hands};
 
+use self::dropped::{CROWDED_OUT, SLOW_HANDSHAKE};
+
 /// Enough for every server of a large room to reconnect at once.
 const BACKLOG: u32 = 4096;
 /// While so many callers wait for our side of their handshakes, the rest stay in that backlog. Here they would
 /// overdraw the strangers' connections, and be closed unanswered (journal/starved-servers.md).
 const WAITING_FOR_US: usize = 256;
+/// The time for which we keep a caller waiting does not count.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// This also ends idle connections. It is longer than peers keep theirs, so that they hang up
 /// first and never write a request into a connection that we are closing.
@@ -129,6 +137,7 @@ pub(crate) struct Connection {
     account: wade_http::Connection,
     router: Router,
     stop: CancellationToken,
+    has_been_answered: AtomicBool,
 }
 
 impl Connection {
@@ -138,7 +147,8 @@ impl Connection {
         router: Router,
         stop: CancellationToken,
     ) -> Self {
-        Self { remote, account: budgets.open(remote.ip()), router, stop }
+        let account = budgets.open(remote.ip());
+        Self { remote, account, router, stop, has_been_answered: false.into() }
     }
 
     async fn open(
@@ -151,8 +161,10 @@ impl Connection {
         let serve = async {
             stream.set_nodelay(true)?;
             let Some(tls) = tls else { return self.serve(stream).await };
-            let handshake = timeout(HANDSHAKE_TIMEOUT, async {
-                stream.readable().await?;
+            let handshake = async {
+                let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
+                timeout_at(deadline, stream.readable()).await??;
+                let time_left = deadline - Instant::now();
                 // A flood from a few addresses must not keep the others in the backlog.
                 let place = self.account.is_one_of_few().then(|| line.acquire_owned());
                 let place = OptionFuture::from(place).await;
@@ -166,16 +178,22 @@ impl Connection {
                         tls.accept_with(stream, |session| session.set_buffer_limit(buffer));
                     accept.await.map(Box::new)
                 };
-                shake_hands(Side::Server, accept).await
-            });
+                let stream = timeout(time_left, shake_hands(Side::Server, accept)).await;
+                anyhow::Ok(stream.inspect_err(|_| SLOW_HANDSHAKE.note(self.remote))??)
+            };
             match self.stop.run_until_cancelled(handshake).await {
-                Some(stream) => self.serve(stream??).await,
+                Some(stream) => self.serve(stream?).await,
                 None => Ok(()),
             }
         };
         let outcome = tokio::select! {
             biased;
-            () = self.account.revoked() => Err(anyhow!("it was closed to make room for others")),
+            () = self.account.revoked() => {
+                if !self.has_been_answered.load(Relaxed) {
+                    CROWDED_OUT.note(self.remote);
+                }
+                Err(anyhow!("it was closed to make room for others"))
+            }
             outcome = serve => outcome,
         };
         if let Err(error) = outcome {
@@ -253,7 +271,10 @@ impl Connection {
         let interruptible = wade_http::is_read_only(request.method(), request.uri().path());
         tokio::select! {
             biased;
-            response = self.router.clone().oneshot(request) => response.map(|it| self.until_stopped(it)),
+            response = self.router.clone().oneshot(request) => {
+                self.has_been_answered.store(true, Relaxed);
+                response.map(|it| self.until_stopped(it))
+            }
             () = self.stop.cancelled(), if interruptible => {
                 let status = StatusCode::SERVICE_UNAVAILABLE;
                 Ok(MatrixError::new(status, ErrorCode::Unknown, "The server is stopping").into_response())

@@ -3,7 +3,11 @@
 use std::sync::Arc;
 
 use futures_util::future::OptionFuture;
-use ruma::{OwnedServerName, api::federation::authentication::ServerSignatures};
+use http::StatusCode;
+use ruma::{
+    OwnedServerName,
+    api::{error::ErrorCode, federation::authentication::ServerSignatures},
+};
 use tokio::{sync::Semaphore, task};
 use wade_graph::VerifyKey;
 use wade_http::{Caller, Incoming, MatrixError, Result, Satisfies};
@@ -54,6 +58,12 @@ impl Peer {
             // Boxed, like other rare steps, since every request pays for the size of this future.
             let fresh = Box::pin(api.keys.refresh_request_key(origin, key_id, Some(address))).await;
             if check(fresh.filter(|_| fresh != held)).await.transpose()? != Some(true) {
+                // Synapse repeats a request that gets 503. After a 401 it sends nothing for ten minutes.
+                if api.keys.is_late(origin) {
+                    let message = format!("The key {key_id} of {origin} has yet to come");
+                    let status = StatusCode::SERVICE_UNAVAILABLE;
+                    return Err(MatrixError::new(status, ErrorCode::Unknown, message));
+                }
                 return Err(MatrixError::unauthorized(match fresh {
                     Some(_) => "The signature is wrong".to_owned(),
                     None => format!("The key {key_id} of {origin} is unavailable"),

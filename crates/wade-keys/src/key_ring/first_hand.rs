@@ -53,9 +53,12 @@ impl KeyRing {
             (self.request_key(server, key_id), caller.map_or(Asker::Rooms, Asker::Caller));
         let is_new = || self.request_key(server, key_id) != held;
         // A request that is under way may have been answered before the server changed its key, or
-        // sent while it was restarting. So that one is followed by another.
-        let attempts = 1 + usize::from(self.0.owners.open_request(server).is_some());
-        for _ in 0..attempts {
+        // sent while it was restarting. So that one is followed by another, and so is the first that
+        // an owner fails at once: it may have dropped us in a crowd of callers.
+        let owners = &self.0.owners;
+        let (was_open, had_failed) =
+            (owners.open_request(server).is_some(), owners.has_failed(server));
+        for _ in 0..2 {
             // A server that we know second-hand is one of a large room's thousands.
             let afterwards = match self.0.ring.read(server, |held| Some(held.is_only_second_hand()))
             {
@@ -71,11 +74,17 @@ impl KeyRing {
                 notaries.right_future(),
             ]);
             while !is_new() && sources.next().await.is_some() {}
-            if is_new() {
+            let was_dropped = !had_failed && owners.has_failed(server) && !owners.is_late(server);
+            if is_new() || !(was_open || was_dropped) {
                 break;
             }
         }
         self.request_key(server, key_id)
+    }
+
+    /// Whether the keys of `owner` have failed to come only because it is slow or busy, or we are.
+    pub fn is_late(&self, owner: &ServerName) -> bool {
+        self.0.owners.is_late(owner)
     }
 
     /// Starts asking those of `owners` that we have never met, and expect to have business with.

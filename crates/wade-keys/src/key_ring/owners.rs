@@ -162,6 +162,16 @@ impl Owners {
         })
     }
 
+    /// Whether our last request to `owner` shows only that it is slow or busy, or that we are.
+    pub(super) fn is_late(&self, owner: &ServerName) -> bool {
+        self.requests.lock().peek(owner).is_some_and(|last| match *last.ended.borrow() {
+            Some((_, Reach::Answered)) => false,
+            Some((at, Reach::Failed)) => at >= last.sent + SILENCE,
+            Some((_, Reach::Unknown)) => true,
+            None => last.previous_failure.is_none(),
+        })
+    }
+
     /// Runs `request` in the background, unless another is under way or the owner is to be left in
     /// peace. Returns whichever is under way.
     pub(super) fn ask(

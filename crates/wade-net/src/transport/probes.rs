@@ -14,6 +14,7 @@ use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnord
 use http::Request;
 use ruma::OwnedServerName;
 use tokio::time::{self, Instant};
+use tokio_util::sync::CancellationToken;
 use wade_tasks::spawn_worker;
 
 use super::{Afterwards, MAX_REFUSAL_BYTES, Shared, Transport};
@@ -31,6 +32,8 @@ const ANSWERS: usize = 2;
 const SHORTEST_ROUND: Duration = Duration::from_millis(100);
 /// For a probe, or a connection. Another peer is then asked.
 const TIMEOUT: Duration = Duration::from_secs(10);
+/// A queue of ours delays all answers alike. A peer that is so far behind the others is slow, and is replaced.
+const STRAGGLING: Duration = Duration::from_millis(500);
 const CONNECTIONS_KEPT_FOR: Duration = Duration::from_mins(1);
 
 /// How often we look whether our own tasks run on time, and how many of them a probe goes through.
@@ -102,9 +105,18 @@ impl Prober {
         }
         let mut round = uplink.begin_round();
         let began = round.began;
+        let has_ended = CancellationToken::new();
+        let _ending = has_ended.clone().drop_guard();
         let probes = self.idle.drain(..).map(|(peer, connection)| {
-            let answer = time::timeout(TIMEOUT, probe(connection));
-            answer.map(move |it| (peer, it.ok().flatten(), Some(began))).boxed()
+            let straggles = has_ended.clone().cancelled_owned().then(|()| time::sleep(STRAGGLING));
+            let answer = async move {
+                tokio::select! {
+                    biased;
+                    answer = time::timeout(TIMEOUT, probe(connection)) => answer.ok().flatten(),
+                    () = straggles => None,
+                }
+            };
+            answer.map(move |it| (peer, it, Some(began))).boxed()
         });
         self.busy.extend(probes);
         let mut answers = 0;

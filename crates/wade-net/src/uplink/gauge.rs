@@ -2,11 +2,14 @@
 //!
 //! A link is first in, first out. So a probe's answer shows that all that was sent before it has been
 //! carried, and answers that come later and later show that we send more than that. Until they do,
-//! the link counts as fast (journal/pacing-by-the-link.md).
+//! the link counts as fast. Slow peers and our own busy processors delay answers too, so a delay counts
+//! only as far as the bytes that we have sent can explain it (journal/pacing-by-the-link.md).
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, mem, time::Duration};
 
 use tokio::time::Instant;
+
+use super::time_for;
 
 /// Bytes a second. No delay, whatever its cause, slows us to less than 2 Mbit/s.
 pub(super) const SLOWEST: f64 = 250e3;
@@ -14,7 +17,6 @@ const FASTEST: f64 = 1e9;
 
 /// So much over the quickest round is a queue, and not chance.
 const LATE: Duration = Duration::from_millis(80);
-const VERY_LATE: Duration = Duration::from_secs(1);
 const PROMPT: Duration = Duration::from_millis(30);
 /// A round that is this much quicker than the last shows a queue that is still draining.
 const DRAINING: Duration = Duration::from_millis(8);
@@ -26,7 +28,9 @@ const FIRST_GROWTH: f64 = 0.02;
 const MOST_GROWTH: f64 = 1.0;
 /// Where no pace was holding us back, what the link has carried may be only all that we had to send.
 const GROWTH_FROM_A_GUESS: f64 = 0.5;
-const GROWTHS_OF_A_SLOWER_LINK: u32 = 2;
+
+/// A delay that is not of our making varies, so this many times as much is not held against the link.
+const NOISE_MARGIN: u32 = 2;
 
 /// A delay that outlasts either of these is the way's own.
 const ROUNDS_LAST: Duration = Duration::from_mins(1);
@@ -49,30 +53,39 @@ pub(crate) struct Round {
     pub(crate) was_held: bool,
 }
 
-/// What a round shows of the link's queue.
-pub(super) enum Queue {
-    Drained,
-    /// We have made one. Without it a round takes so long.
-    Ours {
-        round_trip: Duration,
-    },
-    Unknown,
-}
-
 pub(super) struct Gauge {
     bytes_per_second: f64,
     growth: f64,
     /// With the bytes a second that each has shown the link to carry.
     rounds: VecDeque<(Round, f64)>,
-    /// Since the last prompt round. It follows a delay down, at a distance.
+    /// The most that the link has carried since the pace last filled it.
+    proven: f64,
+    /// The delay that our own bytes cannot explain, and when that was measured.
+    noise: Option<(Duration, Instant)>,
+    /// Until a round is prompt again.
+    cut: Option<Cut>,
+    /// Whether the last round has met a queue of ours.
+    was_ours: bool,
+}
+
+/// A cut of the pace, which is undone if its delay turns out to be noise.
+struct Cut {
+    pace_before: f64,
     longest_delay: Duration,
-    times_grown: u32,
 }
 
 impl Gauge {
     pub(super) fn new() -> Self {
-        let (rounds, longest_delay, times_grown) = Default::default();
-        Self { bytes_per_second: FASTEST, growth: FIRST_GROWTH, rounds, longest_delay, times_grown }
+        let (rounds, proven, noise, cut, was_ours) = Default::default();
+        Self {
+            bytes_per_second: FASTEST,
+            growth: FIRST_GROWTH,
+            rounds,
+            proven,
+            noise,
+            cut,
+            was_ours,
+        }
     }
 
     pub(super) fn bytes_per_second(&self) -> f64 {
@@ -80,7 +93,7 @@ impl Gauge {
     }
 
     /// What a round takes without a queue.
-    fn round_trip(&self) -> Duration {
+    pub(super) fn round_trip(&self) -> Duration {
         self.rounds.iter().map(|(it, _)| it.took).min().unwrap_or(Duration::MAX)
     }
 
@@ -90,7 +103,8 @@ impl Gauge {
         last.is_some_and(|(it, _)| it.delay_beyond(self.round_trip()) > LATE)
     }
 
-    pub(super) fn hear(&mut self, round: Round) -> Queue {
+    /// Says whether the round has met a queue of our making.
+    pub(super) fn hear(&mut self, round: Round) -> bool {
         let follows = |last: &Round| round.began < last.began + last.took + LONGEST_PAUSE;
         let last = self.rounds.back().map(|(last, _)| *last).filter(follows);
         self.rounds.retain(|(it, _)| round.began < it.began + it.took + ROUNDS_LAST);
@@ -100,43 +114,58 @@ impl Gauge {
             self.rounds.iter().filter(|(it, _)| round.began < it.began + it.took + RATES_LAST);
         let carried = recent.clone().map(|(it, _)| round.carried_since(it, round_trip));
         let carried = carried.fold(0.0, f64::max);
-        let most = recent.map(|(_, carried)| *carried).fold(carried, f64::max);
+        let earlier_most = recent.map(|(_, carried)| *carried).fold(0.0, f64::max);
+        let most = earlier_most.max(carried);
         self.rounds.push_back((round, carried));
 
-        let (pace, delay) = (self.bytes_per_second, round.delay_beyond(round_trip));
-        let Some(last) = last else { return Queue::Unknown };
-        let last_delay = last.delay_beyond(round_trip);
-        if delay < PROMPT {
-            (self.longest_delay, self.times_grown) = (Duration::ZERO, 0);
-            self.bytes_per_second = pace.max(USED * most);
-            if round.was_held && last.took < round.took + last.stalled + DRAINING {
-                self.bytes_per_second = self.bytes_per_second.max(most * (1.0 + self.growth));
+        self.proven = self.proven.max(most);
+
+        let Some(last) = last else { return false };
+        // The last round's answer has shown that all before it has left. Only the rest can be queued.
+        let explicable = time_for((round.sent - last.sent) as usize, most.max(SLOWEST));
+        let delay = round.delay_beyond(round_trip);
+        let noise = NOISE_MARGIN * self.measure_noise(round.began, delay, explicable);
+        let refuted = self.cut.take_if(|cut| cut.longest_delay < noise + LATE);
+        let pace = refuted.map_or(self.bytes_per_second, |cut| cut.pace_before);
+        self.bytes_per_second = pace.max(USED * most);
+
+        self.cut.take_if(|_| delay < PROMPT);
+        let is_draining = last.took >= round.took + last.stalled + noise + DRAINING;
+        if delay < noise + PROMPT && round.was_held && !is_draining {
+            self.bytes_per_second = self.bytes_per_second.max(most * (1.0 + self.growth));
+            // Noise can hide a queue, so then only a link that carries more than before shows that there is room.
+            if delay < PROMPT || carried > earlier_most * (1.0 + FIRST_GROWTH) {
                 self.growth = (1.5 * self.growth).min(MOST_GROWTH);
             }
-            return Queue::Drained;
-        } else if delay < LATE {
-            return Queue::Unknown;
         }
-        // One late round may be chance, and a delay that does not grow is not of our making.
-        let grows = (last_delay > PROMPT || delay > VERY_LATE) && delay > self.longest_delay;
-        self.longest_delay = self.longest_delay.clamp(delay, delay + LATE);
-        self.times_grown += u32::from(grows);
-        // Nor is one that comes while we send less than the link has carried, unless it goes on growing.
-        let is_explained = carried >= USED * most;
-        let is_ours = grows && (is_explained || self.times_grown >= GROWTHS_OF_A_SLOWER_LINK);
-        if !is_ours && (!is_explained || USED * pace <= most) {
-            return Queue::Unknown;
+        let is_ours = delay >= noise + LATE;
+        if is_ours {
+            self.cut_to(most, delay, round.was_held);
         }
-        // If the queue grows even at less than the link has carried, then it is slower than it was.
-        let lately = round.carried_since(&last, last.took.min(round.took));
-        let seen = if is_ours && round.was_held && pace <= USED * most {
-            lately.clamp(pace / 2.0, pace)
-        } else {
-            most
-        };
-        self.bytes_per_second = (USED * seen).clamp(SLOWEST, pace);
-        self.growth = if round.was_held { FIRST_GROWTH } else { GROWTH_FROM_A_GUESS };
-        if is_ours { Queue::Ours { round_trip } } else { Queue::Unknown }
+        if !mem::replace(&mut self.was_ours, is_ours) && is_ours {
+            self.growth = if round.was_held { FIRST_GROWTH } else { GROWTH_FROM_A_GUESS };
+        }
+        is_ours
+    }
+
+    /// Noise falls once rounds are quicker. Under a steady load it cannot be told from a queue, so after
+    /// a while it is taken for one, and the pause that follows measures it again.
+    fn measure_noise(&mut self, now: Instant, delay: Duration, explicable: Duration) -> Duration {
+        let earlier = self.noise.filter(|(_, at)| now < *at + RATES_LAST);
+        let earlier = earlier.map(|(noise, at)| (noise - noise.saturating_sub(delay) / 8, at));
+        let measured = (delay.saturating_sub(explicable), now);
+        self.noise.insert(earlier.map_or(measured, |it| it.max(measured))).0
+    }
+
+    fn cut_to(&mut self, most: f64, delay: Duration, was_held: bool) {
+        let pace_before = self.bytes_per_second;
+        // Unless the pace was in use, the link has lately carried only what we had to send.
+        if was_held {
+            self.proven = most;
+        }
+        let cut = self.cut.get_or_insert(Cut { pace_before, longest_delay: delay });
+        cut.longest_delay = cut.longest_delay.max(delay);
+        self.bytes_per_second = (USED * self.proven).clamp(SLOWEST, pace_before);
     }
 }
 
@@ -204,19 +233,14 @@ mod tests {
                     sent: self.sent as u64,
                     was_held: self.was_held,
                 };
-                let heard = self.gauge.hear(round);
+                let is_ours = self.gauge.hear(round);
                 self.now += Duration::from_secs_f64(time);
                 (self.sent, self.was_held) = (self.sent + pace * time, pace < self.demand);
                 self.queued = (self.queued + (pace - link) * time).max(0.0);
                 // The account then pauses, for as long as the queue should take to drain.
-                match heard {
-                    Queue::Ours { round_trip } => {
-                        self.pause =
-                            pace * time / self.gauge.bytes_per_second() - round_trip.as_secs_f64();
-                    }
-                    Queue::Drained => self.pause = 0.0,
-                    Queue::Unknown => {}
-                }
+                let queue = pace * time / self.gauge.bytes_per_second();
+                self.pause =
+                    if is_ours { queue - self.gauge.round_trip().as_secs_f64() } else { 0.0 };
             }
             let carried = self.sent - self.queued - carried_before;
             Outcome { rate: carried / (self.now - start).as_secs_f64(), queue }
@@ -235,6 +259,15 @@ mod tests {
             line.run(20, link, || 0.0);
             assert_is_full_without_a_queue(line.run(600, link, || 0.0), link);
         }
+    }
+
+    #[test]
+    fn slow_peers_do_not_hide_the_queue_of_a_slow_link() {
+        let mut jitter = [0.0, 0.3, 0.02, 0.0, 0.15, 0.2, 0.0, 0.0, 0.1, 0.01].into_iter().cycle();
+        let mut line = Line::new();
+        line.run(20, HOME, || jitter.next().unwrap());
+        let Outcome { rate, queue } = line.run(600, HOME, || jitter.next().unwrap());
+        assert!(rate > 0.8 * HOME && queue < 1.0, "{rate} B/s, behind {queue} s");
     }
 
     #[test]

@@ -1,3 +1,5 @@
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
 use axum::http::{Method, Request};
 use ruma::{
     RoomVersionId,
@@ -11,7 +13,10 @@ use serde_json::{Value, json, value::to_raw_value};
 use wade_net::FederationRequest;
 
 use super::{Scene, strings_at};
-use crate::harness::{Puppet, World};
+use crate::{
+    harness::{Puppet, World},
+    joining::push,
+};
 
 #[tokio::test]
 async fn a_named_room_is_joined_with_or_without_its_members() {
@@ -207,4 +212,32 @@ async fn a_peer_can_come_and_go_by_the_old_paths() {
     let leave = create_leave_event::v2::Request::new(room.parse().unwrap(), id, leave);
     assert_eq!(peer.ask(hub.name(), V1(leave)).await.ok(), json!([200, {}]));
     assert_eq!(scene.membership_of(peer).await, "leave");
+}
+
+/// Synapse would then send nothing for ten minutes.
+#[tokio::test]
+async fn a_peer_whose_key_is_merely_late_is_not_called_unauthorized() {
+    let world = World::new();
+    let (hub, (owner, gate)) = tokio::join!(world.wade(), world.gated_wade());
+    let peer = Puppet::in_place_of(&world, &owner);
+
+    gate.answer_in_its_place(429, r#"{"errcode":"M_LIMIT_EXCEEDED"}"#);
+    push(&peer, &hub, &[]).await.refused(503, "M_UNKNOWN");
+
+    gate.release();
+    push(&peer, &hub, &[]).await.ok();
+}
+
+#[tokio::test]
+async fn a_peer_that_fails_one_request_for_its_key_is_asked_again() {
+    let world = World::new();
+    let (hub, (owner, gate)) = tokio::join!(world.wade(), world.gated_wade());
+    let has_failed = AtomicBool::new(false);
+    gate.falsify("/key/v2/server", move |answer| {
+        if !has_failed.swap(true, SeqCst) {
+            *answer = json!({});
+        }
+    });
+
+    push(&Puppet::in_place_of(&world, &owner), &hub, &[]).await.ok();
 }
