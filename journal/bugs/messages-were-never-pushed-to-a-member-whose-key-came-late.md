@@ -12,6 +12,8 @@ Delivery already goes back for a stretch that is granted behind a peer's cursor.
 
 To grant from the current state's change would not do. That has the join before the states of its descendants do, so under `joined` history the peer would be pushed redacted copies.
 
+A grant is not taken back if a later correction puts the server out again, as when its leave comes just after its join. Each push still goes by the state as it is then.
+
 **The tests.** Those in `late_members.rs` of wade-rooms. The one about a server that has come and gone passed before, by way of `complete_destinations`.
 
 **The cost.** For each of our own events whose state is corrected, one diff of the members. If that shows a new server, one search of the outbox from its end.

@@ -4,7 +4,7 @@ use ruma::{OwnedEventId, server_name};
 use wade_graph::Listed;
 
 use super::{
-    disclosure::is_sent,
+    disclosure::{is_given, is_sent},
     history_states::visibility,
     latecomers::ADA,
     model::{FOUNDER, Model, member, message, topic},
@@ -69,7 +69,7 @@ fn a_server_whose_key_comes_late_is_owed_what_we_said_since_its_join() {
 }
 
 #[test]
-fn a_server_that_has_come_and_gone_before_its_key_came_is_owed_what_we_said_during_its_stay() {
+fn a_server_that_has_come_and_gone_before_its_key_came_is_sent_what_we_said_during_its_stay() {
     let (mut server, mut model) = closed_room();
     pass_keyless(&mut server, &mut model, "join");
     let during = ada_says(&mut server, &mut model, "During");
@@ -78,8 +78,10 @@ fn a_server_that_has_come_and_gone_before_its_key_came_is_owed_what_we_said_duri
 
     server.fetch_all(&model);
 
+    let mut sent = owed(&server);
+    sent.retain(|id| is_given(&server, "far", id));
     assert!(is_sent(&server, "far", &during)[0]);
-    assert_eq!(owed(&server), [during]);
+    assert_eq!(sent, [during]);
 }
 
 #[test]
