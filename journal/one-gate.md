@@ -32,6 +32,8 @@ What keeps a new route from trusting one is the tests that walk all routes, unde
 Anybody can send a ban that cites old power levels and an invented parent, and it then waits for ever. So a pending or rejected restriction holds only if the confirmed state gives its sender the power.
 The older tests of a single message without a state still count every such ban. They withhold little, and also cover a moderator whose promotion we lack.
 
+[A server whose removal is pending](bugs/a-pending-ban-kept-nothing-from-its-server.md) has a hold of its own.
+
 ## What we got wrong first
 
 - **The departure.** Once the key came the ban counted, and the user's departure was recorded at the present state, with every later topic in it. A held user who left got the same. Both now keep the state of the hold.
@@ -49,10 +51,5 @@ A moderator's ban that waits for a lost parent holds its target for good. So doe
 
 ## What is left
 
-- **A server whose ban is pending** gets no EDUs or summaries, but is still given each event whose state has it in. To withhold those takes three things that are not built:
-  the row at which each server's restriction began, kept on disk; an outbox that goes back when it is lifted; and a rule that keeps such events from the server once the ban counts, since they only cross it.
-  At first it was refused the routes for members too. A ban behind a lost parent is pending on its target's server as well, which then got 503 for the states that would settle it, and 404 for the template by which it asks how the room regards its user.
-  `a_user_whose_ban_counts_only_at_home_does_not_stay_joined_elsewhere` failed so once in a whole run, and that part was undone.
-- **Receipts** that were withheld from a server are not sent if the restriction proves false.
 - **The spool.** A removal of another server's user that waits there is not known to the gate.
 - **A restart** makes a reported removal that has already lost hold its user again, until no event waits.

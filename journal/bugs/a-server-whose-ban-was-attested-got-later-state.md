@@ -8,6 +8,6 @@
 
 **The fix.** `View::access` has a standing of its own for it, from [the gate](../one-gate.md). EDUs go to `Status::edu_readers`.
 
-**The tests.** `no_route_serves_a_server_whose_ban_is_attested` and `a_server_whose_ban_is_pending_gets_only_events_that_do_not_follow_it`.
+**The tests.** `no_route_serves_a_server_whose_ban_is_attested` and `no_route_serves_a_server_whose_ban_is_pending`.
 
 **The cost.** None without a restriction.

@@ -116,15 +116,17 @@ impl EduQueue {
 
     /// Commits `batch`, which sets the public `receipt`, and sends that once. It stays
     /// [owed](Store::owed_receipts) to those that do not take it, outside the queue, where it holds up nothing.
+    /// To those from which it is `withheld` it is only owed.
     pub async fn commit_receipt(
         &self,
         mut batch: Batch,
         receipt: &Receipt,
         destinations: BTreeSet<OwnedServerName>,
+        withheld: BTreeSet<OwnedServerName>,
     ) -> Result<()> {
-        destinations.iter().for_each(|it| batch.add_owed_receipt(it, receipt));
+        destinations.union(&withheld).for_each(|it| batch.add_owed_receipt(it, receipt));
         let position = self.store.commit(batch).await?;
-        if !destinations.is_empty() {
+        if !destinations.is_empty() || !withheld.is_empty() {
             self.add_transient(
                 destinations,
                 Trace::OwedReceipt(position),

@@ -89,7 +89,11 @@ impl Sharing {
 
     /// Commits `batch`, which sets the public `receipt`, and tells the servers in its room.
     pub(crate) async fn commit_receipt(&self, batch: Batch, receipt: &Receipt) -> Result<()> {
-        Ok(self.queue.commit_receipt(batch, receipt, self.servers_in([&*receipt.room_id])).await?)
+        let status = self.rooms.get(&receipt.room_id).map(|room| room.status());
+        let (withheld, readers) = status.map_or_else(Default::default, |status| {
+            status.edu_members().cloned().partition(|it| status.withholds_edus_from(it))
+        });
+        Ok(self.queue.commit_receipt(batch, receipt, readers, withheld).await?)
     }
 
     /// Commits `batch`, which has these `changes` of presence, and tells each one's servers.

@@ -48,7 +48,7 @@ impl Notifier {
             before.outbox_end != now.outbox_end
                 || before.is_unwitnessed() != now.is_unwitnessed()
                 || before.awaits_second_list != now.awaits_second_list
-                || before.attested.lifted() != now.attested.lifted()
+                || before.restrictions_lifted() != now.restrictions_lifted()
         };
         if may_reach_others || before.is_some_and(may_send_more) {
             self.deliveries.mark(room);

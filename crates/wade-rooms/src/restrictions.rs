@@ -2,9 +2,10 @@
 //!
 //! Where the state before a message is unknown or provisional, any of them may be part of the true one.
 
-use std::sync::Arc;
+use std::{mem, sync::Arc};
 
-use ruma::{OwnedEventId, OwnedUserId, ServerName, events::TimelineEventType};
+use imbl::ordmap::DiffItem;
+use ruma::{OwnedEventId, OwnedServerName, OwnedUserId, ServerName, events::TimelineEventType};
 use serde::{Deserialize, Serialize};
 use wade_graph::{EventHash, EventIndex, HistoryVisibility, Membership, Pdu, Prefix, Slot};
 
@@ -71,10 +72,28 @@ enum Kept {
     Setting(Arc<Pdu>),
 }
 
+impl Kept {
+    fn forced_server(&self) -> Option<&OwnedServerName> {
+        match self {
+            Self::Removal(remover) => remover.forced_server.as_ref(),
+            Self::Nothing | Self::Setting(_) => None,
+        }
+    }
+}
+
+/// An event's hash is in its key, so two with the same key are the same.
+impl PartialEq for Kept {
+    fn eq(&self, other: &Self) -> bool {
+        mem::discriminant(self) == mem::discriminant(other)
+    }
+}
+
 /// Who has sent a leave or a ban, and where in the graph.
 #[derive(Clone, Debug)]
 pub(crate) struct Remover {
     pub(crate) sender: OwnedUserId,
+    /// That of its target, unless they have left by themselves.
+    forced_server: Option<OwnedServerName>,
     pub(crate) depth: u64,
     pub(crate) is_ban: bool,
     /// Its auth events.
@@ -135,6 +154,10 @@ impl Unsettled {
         let kept = match restriction.target {
             Target::User(..) => Kept::Removal(Remover {
                 sender: event.sender().to_owned(),
+                forced_server: event
+                    .target()
+                    .filter(|&it| it != event.sender())
+                    .map(|it| it.server_name().to_owned()),
                 depth: event.depth(),
                 is_ban: event.membership() == Some(Membership::Ban),
                 cited: event.auth_events().iter().filter_map(|id| EventHash::of(id)).collect(),
@@ -211,6 +234,31 @@ impl Unsettled {
         self.aimed_at(first, last).filter_map(|(removal, _)| match removal.target {
             Target::User(_, slot) => Some((slot, removal.event)),
             Target::Newcomers | Target::Servers => None,
+        })
+    }
+
+    /// The servers whose users are kicked or banned, once for each such event.
+    pub(crate) fn forced_servers(&self) -> impl Iterator<Item = &OwnedServerName> {
+        self.0.values().filter_map(Kept::forced_server)
+    }
+
+    /// The server that has these `members`, if one of them is kicked or banned.
+    pub(crate) fn forced_server_of(&self, members: Prefix) -> Option<&OwnedServerName> {
+        let [first, last] = [0, u8::MAX].map(|it| Target::User(members, Slot([it; 32])));
+        self.aimed_at(first, last).find_map(|(_, kept)| kept.forced_server())
+    }
+
+    /// The servers whose kicks and bans are not those of `earlier`, in time proportional to them. `None` stands for
+    /// all, and is given for an ACL.
+    pub(crate) fn changed_since<'a>(
+        &'a self,
+        earlier: &'a Self,
+    ) -> impl Iterator<Item = Option<&'a OwnedServerName>> {
+        earlier.0.diff(&self.0).filter_map(|change| {
+            let (DiffItem::Add(key, kept)
+            | DiffItem::Update { new: (key, kept), .. }
+            | DiffItem::Remove(key, kept)) = change;
+            if key.target == Target::Servers { Some(None) } else { kept.forced_server().map(Some) }
         })
     }
 

@@ -61,6 +61,11 @@ pub(crate) fn unlisted_field(server: &ServerName) -> String {
     format!("participation whose witness lacked {server}")
 }
 
+/// The field with the events that we stored while the ban or the denial of `server` was pending.
+pub(crate) fn held_field(server: &ServerName) -> String {
+    format!("events while held {server}")
+}
+
 pub(crate) fn hole_search_field(server: &ServerName) -> String {
     format!("searched for holes {server}")
 }

@@ -121,6 +121,7 @@ pub struct Status {
     pub(crate) restrictions: crate::restrictions::Restrictions,
     pub attested: crate::Attested,
     pub(crate) holds: crate::gate::Holds,
+    pub(crate) server_holds: crate::gate::ServerHolds,
     /// Those that the gate keeps out, if the room [is small](Self::is_small).
     pub(crate) restricted_servers: Arc<BTreeSet<OwnedServerName>>,
     pub(crate) seals: crate::seal::Seals,

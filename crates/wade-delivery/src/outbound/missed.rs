@@ -3,13 +3,18 @@
 //! They go in transactions of their own and outside the peer's [link](super::link), so that they hold
 //! up no room key, and their failures earn the peer no rest that a message would have to share.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+    time::Duration,
+};
 
-use ruma::{MilliSecondsSinceUnixEpoch, OwnedServerName, RoomId, ServerName};
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedServerName, RoomId, ServerName};
 use tokio::{task::JoinSet, time::sleep};
 use wade_edus::{Bundle, MAX_EDUS};
 use wade_graph::Membership;
-use wade_rooms::Result;
+use wade_rooms::{Result, Room};
 use wade_store::{Batch, Store, StreamPosition};
 use wade_tasks::Backoff;
 
@@ -62,10 +67,10 @@ pub(super) async fn send(sender: Arc<Sender>) {
 async fn until_all_are_taken(sender: &Sender, peer: &ServerName, mut until: StreamPosition) {
     let mut pause = Duration::ZERO;
     loop {
-        let outcomes =
-            [send_receipts(sender, peer, until).await, send_presence(sender, peer, until).await];
-        match outcomes {
-            [Ok(Retried::NoneLeft), Ok(Retried::NoneLeft)] => return,
+        let mut closed = HashMap::new();
+        let receipts = send_receipts(sender, peer, until, &mut closed).await;
+        match [receipts, send_presence(sender, peer, until).await] {
+            [Ok(Retried::NoneLeft), Ok(Retried::NoneLeft)] if closed.is_empty() => return,
             [Ok(Retried::SomeTaken), _] | [_, Ok(Retried::SomeTaken)] => {
                 pause = Duration::ZERO;
                 continue;
@@ -76,20 +81,43 @@ async fn until_all_are_taken(sender: &Sender, peer: &ServerName, mut until: Stre
             _ => {}
         }
         (pause, until) = (BACKOFF.after(pause), sender.store.position());
-        sleep(pause).await;
+        let openings = closed.values().map(|room| room.until(|it| !it.withholds_edus_from(peer)));
+        let mut openings = FuturesUnordered::from_iter(openings);
+        tokio::select! {
+            biased;
+            Some(_) = openings.next() => pause = Duration::ZERO,
+            () = sleep(pause) => {}
+        }
     }
 }
 
-/// Sends a transaction of the receipts that `peer` has been owed since `until` or before.
+/// Sends a transaction of the receipts that `peer` has been owed since `until` or before. Those of a room whose
+/// gate keeps it out stay owed, and that room is added to the `closed`.
 async fn send_receipts(
     sender: &Sender,
     peer: &ServerName,
     until: StreamPosition,
+    closed: &mut HashMap<OwnedRoomId, Room>,
 ) -> Result<Retried> {
-    let name = peer.to_owned();
-    let owed = sender.store.read(move |it| it.owed_receipts(&name, until, MAX_EDUS as u32)).await?;
+    let mut most = MAX_EDUS;
+    let owed = loop {
+        let name = peer.to_owned();
+        let mut owed =
+            sender.store.read(move |it| it.owed_receipts(&name, until, most as u32)).await?;
+        let are_all = owed.len() < most;
+        owed.retain(|(_, receipt)| {
+            let room = sender.rooms.get(&receipt.room_id).filter(|_| is_recent(receipt.time));
+            let room = room.filter(|it| it.watch().borrow().withholds_edus_from(peer));
+            room.map(|it| closed.insert(receipt.room_id.clone(), it)).is_none()
+        });
+        if are_all || !owed.is_empty() {
+            break owed;
+        }
+        most *= 2;
+    };
     let (due, void): (Vec<_>, Vec<_>) = owed
         .into_iter()
+        .take(MAX_EDUS)
         .partition(|(_, it)| is_recent(it.time) && is_in(sender, peer, &it.room_id));
     settle(sender, peer, Bundle::of_owed_receipts(&due), Bundle::of_owed_receipts(&void)).await
 }

@@ -15,8 +15,8 @@ pub(super) enum Certainty {
     Unlisted,
     Partial,
     Unwitnessed,
-    /// Witnesses have restrictions that we cannot count. So many others have been lifted.
-    Attested(u64),
+    /// We know of restrictions that we cannot count. So many others have been lifted.
+    Restricted(u64),
     #[default]
     Witnessed,
 }
@@ -27,7 +27,7 @@ impl Certainty {
             (_, true) if status.awaits_second_list => Self::Unlisted,
             (true, _) => Self::Partial,
             (false, true) => Self::Unwitnessed,
-            _ if status.attested.closes_anything() => Self::Attested(status.attested.lifted()),
+            _ if status.withholds_from_a_server() => Self::Restricted(status.restrictions_lifted()),
             (false, false) => Self::Witnessed,
         }
     }

@@ -71,7 +71,7 @@ async fn a_readers_latest_receipt_is_owed_until_it_is_taken() {
         };
         let mut batch = Batch::default();
         batch.set_receipt(&receipt, None);
-        queue.commit_receipt(batch, &receipt, [peer().to_owned()].into()).await.unwrap();
+        queue.commit_receipt(batch, &receipt, [peer().to_owned()].into(), [].into()).await.unwrap();
         queue.next(peer()).await.unwrap()
     };
     let owed = || {

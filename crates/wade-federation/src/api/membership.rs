@@ -295,6 +295,14 @@ impl Resident {
         if membership != Membership::Leave {
             check_no_witness_objects(&room, &user).await?;
         }
+        // The answer would have the state that the hold keeps from its server.
+        if is_join
+            && room.watch().borrow().holds_server(user.server_name())
+            && let user = user.clone()
+            && room.read(move |view| view.may_refuse(&user)).await?
+        {
+            return Err(still_joining());
+        }
         if is_join && !room.read(move |view| view.is_listed_as_joined(&user)).await? {
             require_caught_up(&room).await?;
         }

@@ -4,13 +4,15 @@
 //! [attested](crate::attested), or [reported, pending or rejected](crate::restrictions). The stricter wins, and
 //! [`Gate`] is the one place that weighs them. The view asks it about other servers and their users. The writer asks
 //! it about ours, and keeps the answers as [holds](holds), since a sync must know since when one has stood.
+//! For the same reason it keeps [those on servers](server_holds) whose removal is pending.
 //!
 //! A restriction counts only while its verdict is open and its sender may have the power, so a mere member can
 //! silence nobody.
 
 mod holds;
+mod server_holds;
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use ruma::{ServerName, UserId, events::StateEventType};
 use serde::Deserialize;
@@ -19,7 +21,7 @@ use wade_graph::{
     Slot, State,
 };
 
-pub(crate) use self::holds::Holds;
+pub(crate) use self::{holds::Holds, server_holds::ServerHolds};
 use crate::{
     Attested, JoinBoundary,
     attested::{Obstacle, last_moderated},
@@ -42,6 +44,14 @@ pub(crate) struct Gate<'a, G> {
     pub(crate) join_boundary: &'a JoinBoundary,
 }
 
+/// Which removals without a verdict are heeded.
+#[derive(Clone, Copy, PartialEq)]
+enum Exits {
+    All,
+    /// A server whose user has left could have stayed, and may have joined again since.
+    Forced,
+}
+
 /// Whether a [`Gate`] with these lists could restrict anybody.
 pub(crate) fn may_restrict(restrictions: &Restrictions, attested: &Attested) -> bool {
     attested.closes_anything() || restrictions.undecided().iter().any(|it| !it.is_empty())
@@ -53,7 +63,8 @@ impl<'a, G: Graph> Gate<'a, G> {
         if !may_restrict(self.restrictions, self.attested) {
             return Ok(false);
         }
-        self.state.get(self.graph, slot)?.map_or(Ok(false), |it| self.may_have_ended(it))
+        let member = self.state.get(self.graph, slot)?;
+        member.map_or(Ok(false), |it| self.may_have_ended(it, Exits::All))
     }
 
     /// Whether `server` may be out of the room, though the state has it in.
@@ -70,7 +81,7 @@ impl<'a, G: Graph> Gate<'a, G> {
         let (mut has_restricted, mut has_invited, mut has_joined) = (false, false, false);
         for member in self.state.entries(self.graph, Prefix::server(server)) {
             let member = member?;
-            match (access(Some(member)), self.may_have_ended(member)?) {
+            match (access(Some(member)), self.may_have_ended(member, Exits::Forced)?) {
                 (Access::Joined, false) => return Ok(false),
                 (Access::Joined, true) => has_joined = true,
                 (Access::Invited, false) => has_invited = true,
@@ -90,12 +101,12 @@ impl<'a, G: Graph> Gate<'a, G> {
         let slot = Slot::member(user);
         let member = self.state.get(self.graph, slot)?;
         if let Some(member) = member.filter(|&it| access(Some(it)) > Access::Out) {
-            return self.may_have_ended(member);
+            return self.may_have_ended(member, Exits::All);
         }
         let line = self.line_of(member)?;
         let bans = self.attested.removals_after(slot, &line);
         Ok(bans.iter().any(|it| it.event.membership() == Some(Membership::Ban))
-            || self.has_undecided_removal(user, &line, &[])?
+            || self.has_undecided_removal(user, &line, &[], Exits::All)?
             || !self.settings(StateEventType::RoomJoinRules)?.is_empty())
     }
 
@@ -105,6 +116,13 @@ impl<'a, G: Graph> Gate<'a, G> {
         Ok(settings.into_iter().any(is_stricter_setting))
     }
 
+    /// A test for the slots whose change can alter the answer for any server: the settings, and those of the powerful.
+    pub(crate) fn turns_on(&self) -> Result<impl Fn(Slot) -> bool + use<G>, G::Error> {
+        let privileged = self.levels()?.privileged(self.version);
+        let privileged = BTreeSet::from_iter(privileged.iter().map(|it| Slot::member(it)));
+        Ok(move |slot: Slot| !slot.is_member() || privileged.contains(&slot))
+    }
+
     /// Whether `remover` could put `target` out.
     fn has_the_power(&self, remover: &Remover, target: &UserId) -> Result<bool, G::Error> {
         Ok(*remover.sender == *target
@@ -112,7 +130,7 @@ impl<'a, G: Graph> Gate<'a, G> {
                 && !self.is_out(&remover.sender)?)
     }
 
-    fn may_have_ended(&self, member: Entry) -> Result<bool, G::Error> {
+    fn may_have_ended(&self, member: Entry, exits: Exits) -> Result<bool, G::Error> {
         let is_named = |it: &&Unsettled| it.removals_in(member.slot).next().is_some();
         if access(Some(member)) == Access::Out
             || !self.attested.closes_anything()
@@ -126,7 +144,7 @@ impl<'a, G: Graph> Gate<'a, G> {
         let invite = line.get(joins).filter(|it| it.membership() == Some(Membership::Invite));
         let stay = &line[..joins + usize::from(invite.is_some())];
         Ok(!self.attested.removals_after(member.slot, &line).is_empty()
-            || self.has_undecided_removal(user, &line, stay)?
+            || self.has_undecided_removal(user, &line, stay, exits)?
             || match invite {
                 Some(invite) => self.may_follow_its_senders_removal(invite)?,
                 None => self.may_follow_a_closing(&line[joins.saturating_sub(1)])?,
@@ -140,6 +158,7 @@ impl<'a, G: Graph> Gate<'a, G> {
         user: &UserId,
         line: &[Arc<Event>],
         stay: &[Arc<Event>],
+        exits: Exits,
     ) -> Result<bool, G::Error> {
         let (slot, lists) = (Slot::member(user), self.restrictions);
         let is_new = |(removal, _): &(EventHash, _)| line.iter().all(|it| it.hash() != *removal);
@@ -156,7 +175,9 @@ impl<'a, G: Graph> Gate<'a, G> {
         let waiting = removers(&lists.waiting)
             .filter(|it| ends_the_stay(it) || it.is_ban && it.depth >= unbanned);
         for remover in rejected.chain(waiting) {
-            if self.has_the_power(remover, user)? {
+            if (exits == Exits::All || *remover.sender != *user)
+                && self.has_the_power(remover, user)?
+            {
                 return Ok(true);
             }
         }

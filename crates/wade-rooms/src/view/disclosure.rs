@@ -16,7 +16,7 @@ use wade_graph::{
 };
 
 use super::readers::{Basis, Share, is_about};
-use crate::{Destinations, Error, Removal, Result, View};
+use crate::{Destinations, Error, Removal, Result, View, gate::ServerHolds};
 
 /// An event in the form in which one server may have it.
 #[derive(Clone, Debug)]
@@ -58,6 +58,8 @@ pub struct Outgoing {
     /// `None` if the witnesses may correct it before it is used.
     basis: Option<Basis>,
     is_for_every_member: bool,
+    /// These servers do not count as members for that.
+    holds: ServerHolds,
 }
 
 impl Outgoing {
@@ -72,7 +74,8 @@ impl Outgoing {
         acl: &ServerAcl,
         server: &ServerName,
     ) -> Option<Disclosed> {
-        let is_member = members.contains(server) && acl.allows(server);
+        let is_member =
+            members.contains(server) && acl.allows(server) && self.holds.since(server).is_none();
         (self.is_for_every_member && is_member).then(|| self.copy.clone())
     }
 }
@@ -139,7 +142,7 @@ impl View {
         let is_denied = !matches!(standing, Access::Outsider) && !self.acl_allows(server)?;
         Ok(match standing {
             _ if is_denied => Access::Denied,
-            // One whose removal is only pending needs our states and history to settle that.
+            // One whose removal is only pending needs our earlier states and history to settle that.
             Access::Member
                 if self.status.attested.closes_anything() && self.restricts_server(server)? =>
             {
@@ -207,7 +210,8 @@ impl View {
         let (basis, copy) = (self.basis(&event)?, self.whole(event.clone())?);
         let is_for_every_member = self.is_for_every_member(&event, &basis)?;
         let basis = (!self.status.may_give_more()).then_some(basis);
-        Ok(Outgoing { event, copy, basis, is_for_every_member })
+        let holds = self.status.server_holds.clone();
+        Ok(Outgoing { event, copy, basis, is_for_every_member, holds })
     }
 
     fn basis_of_news(&self, news: &Outgoing) -> Result<Basis> {
@@ -281,7 +285,11 @@ impl View {
         at: Option<EventIndex>,
     ) -> Result<Option<StateAccess>> {
         let removed = match self.access(server)? {
-            Access::Member => None,
+            Access::Member => match (self.status.server_holds.since(server), at) {
+                (Some(_), None) => return Ok(None),
+                (Some(since), Some(at)) if since <= at => return Err(Error::Restricted),
+                _ => None,
+            },
             Access::Restricted => match at.map(|event| self.event(event)).transpose()? {
                 Some(at)
                     if self.share(server, &at, &self.basis(&at)?)? == Share::All
@@ -330,13 +338,14 @@ impl View {
     }
 
     /// Whether `server` must ask for `event` again since we [may yet give more](crate::Status::may_give_more),
-    /// or are yet to fetch an absence.
+    /// hold its removal, or are yet to fetch an absence.
     pub fn is_withheld_for_now(&self, server: &ServerName, event: &Event) -> Result<bool> {
-        if !self.status.may_give_more() && self.status.log_end.participation() == 1 {
+        let may_give_more = self.status.may_give_more() || self.status.holds_server(server);
+        if !may_give_more && self.status.log_end.participation() == 1 {
             return Ok(false);
         }
         let basis = self.basis(event)?;
-        Ok((self.status.may_give_more() || self.is_behind_an_absence(server, event, &basis)?)
+        Ok((may_give_more || self.is_behind_an_absence(server, event, &basis)?)
             && self.share(server, event, &basis)? == Share::Undecided)
     }
 

@@ -168,6 +168,11 @@ impl WriteBuffer {
         EventIndex(self.counters.events)
     }
 
+    /// [`Self::events_end`] as of the last commit.
+    pub(crate) fn committed_events_end(&self) -> EventIndex {
+        EventIndex(self.counters.events - self.draft.ids.len() as u32)
+    }
+
     /// Whether `event` has been stored since the last commit.
     pub(crate) fn is_uncommitted(&self, event: &Event) -> bool {
         self.draft.ids.contains_key(&event.hash())

@@ -58,6 +58,7 @@ impl Engine {
             restrictions: self.base.evidence.restrictions.held().clone(),
             attested: self.base.evidence.attested.list().clone(),
             holds: self.base.evidence.gated.holds.clone(),
+            server_holds: self.base.evidence.gated.server_holds.clone(),
             restricted_servers: Arc::clone(&self.base.evidence.gated.servers),
             tips: self.base.agenda.tips.list(),
             removed: self.outbox.removals.due(),

@@ -1,4 +1,4 @@
-//! Asking the [gate](crate::gate) about our users and the room's servers, and keeping its answers.
+//! Asking the [gate](crate::gate) about our users and a small room's servers, and keeping its answers.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -15,7 +15,7 @@ use crate::{
 };
 
 impl Dispatch<'_> {
-    fn gate<'a>(&'a self, join_boundary: &'a JoinBoundary) -> Gate<'a, WriteBuffer> {
+    pub(super) fn gate<'a>(&'a self, join_boundary: &'a JoinBoundary) -> Gate<'a, WriteBuffer> {
         let (base, state) = (&*self.base, self.present.current.state());
         Gate {
             graph: &base.buffer,
@@ -50,6 +50,11 @@ impl Dispatch<'_> {
 
     /// Begins and ends the holds. Call it in each commit, once the lists of restrictions are final.
     pub(crate) fn review_holds(&mut self) -> Result<()> {
+        let gated = &mut self.base.evidence.gated;
+        if !gated.has_resumed {
+            (gated.reviewed, gated.is_idle) = (None, false);
+            gated.has_resumed = self.base.pending.ready() == 0;
+        }
         let (evidence, state) = (&self.base.evidence, self.present.current.state());
         let (lists, is_idle) = (evidence.restrictions.held(), !self.may_restrict());
         let reviewed = evidence.gated.reviewed.as_ref().filter(|_| !evidence.attested.has_changed);
@@ -71,7 +76,9 @@ impl Dispatch<'_> {
         let (gate, mut servers) = (self.gate(&boundary), BTreeSet::new());
         for member in members {
             let is_held = gate.restricts(member)?;
-            if is_held != evidence.gated.holds.on(member).is_some() {
+            if is_held != evidence.gated.holds.on(member).is_some()
+                && (is_held || evidence.gated.has_resumed)
+            {
                 changed.push((member, is_held));
             }
         }
@@ -81,7 +88,9 @@ impl Dispatch<'_> {
                 servers.extend(gate.restricts_server(server)?.then(|| server.clone()));
             }
         }
+        let suspects = self.servers_to_review(&gate, reviewed)?;
         let reviewed = (!is_idle).then(|| (state, lists.clone()));
+        self.review_server_holds(suspects)?;
         if changed.iter().any(|(_, is_held)| !is_held) {
             self.base.log.count_correction();
         }

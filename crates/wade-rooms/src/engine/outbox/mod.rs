@@ -15,6 +15,7 @@ mod lost_removals;
 mod memberships;
 mod rejoin;
 mod removals;
+mod server_holds;
 mod stale_templates;
 mod unchecked_auth;
 

@@ -9,6 +9,7 @@ mod hidden_removals;
 mod keyless_changes;
 mod listed_servers;
 mod loopholes;
+mod pending_bans;
 mod seeming_out;
 mod stale_residents;
 mod without_a_state;

@@ -19,6 +19,7 @@ impl View {
             return Ok(false);
         };
         if status.may_give_more()
+            || status.withholds_from_a_server()
             || status.awaits_witnesses
             || status.has_policy
             || self.cache.caches.erased_users.read().contains(first.sender())

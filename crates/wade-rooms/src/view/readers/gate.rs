@@ -1,7 +1,7 @@
 //! What the [gate](crate::gate) says of our users, and of other servers and theirs.
 
 use ruma::{OwnedServerName, ServerName, UserId};
-use wade_graph::{Membership, PartialState, RoomState, Slot, State};
+use wade_graph::{Event, EventIndex, Membership, PartialState, RoomState, Slot, State};
 use wade_store::{
     StreamPosition,
     rooms::{LogIndex, Mark},
@@ -10,6 +10,7 @@ use wade_store::{
 use crate::{
     Error, MOST_SERVERS_FOR_EDUS, Result, Status, View,
     gate::{Gate, may_restrict},
+    room_fields::held_field,
 };
 
 impl Status {
@@ -23,15 +24,39 @@ impl Status {
         may_restrict(&self.restrictions, &self.attested)
     }
 
+    /// Whether the removal or the denial of `server` is pending, so that it gets no new event.
+    pub fn holds_server(&self, server: &ServerName) -> bool {
+        self.server_holds.since(server).is_some()
+    }
+
+    /// Whether some restriction that does not count yet keeps events from a server.
+    pub fn withholds_from_a_server(&self) -> bool {
+        self.attested.closes_anything() || !self.server_holds.is_empty()
+    }
+
+    /// It grows whenever what such a restriction has withheld may be given after all.
+    pub fn restrictions_lifted(&self) -> u64 {
+        self.attested.lifted() + self.server_holds.ended()
+    }
+
     /// Whether the room's EDUs are sent at all.
     pub fn is_small(&self) -> bool {
         self.destinations.servers().nth(MOST_SERVERS_FOR_EDUS).is_none()
     }
 
+    /// The servers that are owed the room's EDUs, unless they [prove to be out](Self::withholds_edus_from).
+    pub fn edu_members(&self) -> impl Iterator<Item = &OwnedServerName> {
+        let servers = self.is_small().then(|| self.destinations.servers()).into_iter().flatten();
+        servers.filter(|it| self.acl.allows(it))
+    }
+
+    pub fn withholds_edus_from(&self, server: &ServerName) -> bool {
+        self.restricted_servers.contains(server)
+    }
+
     /// The servers that may be sent the room's EDUs.
     pub fn edu_readers(&self) -> impl Iterator<Item = &OwnedServerName> {
-        let servers = self.is_small().then(|| self.destinations.servers()).into_iter().flatten();
-        servers.filter(|it| self.acl.allows(it) && !self.restricted_servers.contains(*it))
+        self.edu_members().filter(|it| !self.withholds_edus_from(it))
     }
 }
 
@@ -84,6 +109,25 @@ impl View {
     /// The same for a server.
     pub fn restricts_server(&self, server: &ServerName) -> Result<bool> {
         self.gate().restricts_server(server)
+    }
+
+    /// Whether we stored `event` while the removal or the denial of `server` was pending.
+    ///
+    /// If that has come to count, the other servers' events follow their own states again: they may be its ancestors,
+    /// and their authors have sent them there anyway.
+    pub(in crate::view) fn is_held_from(&self, server: &ServerName, event: &Event) -> Result<bool> {
+        let status = &self.status;
+        if let Some(since) = status.server_holds.since(server) {
+            return Ok(since <= event.index);
+        } else if status.server_holds.ended() == 0
+            || event.author() != Some(&status.us)
+            || status.destinations.contains(server) && status.acl.allows(server)
+        {
+            return Ok(false);
+        }
+        let held: Option<(EventIndex, EventIndex)> =
+            self.store().room_field(self.number(), &held_field(server))?;
+        Ok(held.is_some_and(|(since, end)| (since..end).contains(&event.index)))
     }
 
     /// Whether the room may refuse a join of `user` that its state allows.

@@ -23,6 +23,9 @@ impl View {
         event: &Event,
         basis: &Basis,
     ) -> Result<bool> {
+        if self.is_held_from(server, event)? {
+            return Ok(false);
+        }
         let Some(state) = basis.before.state() else {
             return Ok(event.state_key().is_some() && self.was_open_to(removal, server, event)?);
         };

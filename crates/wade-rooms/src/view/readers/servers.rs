@@ -168,6 +168,7 @@ impl View {
         basis: &Basis,
     ) -> Result<Share> {
         if self.seems_out_by(server, event, basis)?
+            || self.is_held_from(server, event)?
             || self.is_unlisted_by_a_witness(server)?
             || self.awaits_a_second_word_on(server, event)?
             || self.is_closed_by_attested(server, event, basis)?

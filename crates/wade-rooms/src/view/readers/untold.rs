@@ -43,6 +43,8 @@ impl View {
         let status = &self.status;
         if !self.is_open_to(server)? {
             return Ok(Share::Nothing);
+        } else if !is_about(server, event) && status.holds_server(server) {
+            return Ok(Share::Undecided);
         } else if is_about(server, event)
             || event.state_key().is_some() && !status.state.is_partial()
         {

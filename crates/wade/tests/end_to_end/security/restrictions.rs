@@ -302,19 +302,29 @@ async fn no_route_serves_a_server_whose_ban_is_attested() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a pending ban keeps no event from its server")]
 async fn no_route_serves_a_server_whose_ban_is_pending() {
-    let found = routes_that_tell_a_banned_server(Known::Pending).await;
-    assert!(found.is_empty(), "known issue: a pending ban keeps no event from its server");
+    assert_eq!(routes_that_tell_a_banned_server(Known::Pending).await, [].into());
 }
 
-/// An event whose state is known cannot follow a pending ban, so that state decides who has it.
 #[tokio::test]
-async fn a_server_whose_ban_is_pending_gets_only_events_that_do_not_follow_it() {
-    let found = routes_that_tell_a_banned_server(Known::Pending).await;
-    let by_event =
-        ["/event/", "/backfill/", "/get_missing_events/", "/state/", ".missed/", ".auth_events/"];
-    assert!(found.iter().all(|route| by_event.iter().any(|it| route.contains(it))), "{found:?}");
+async fn a_server_is_pushed_what_a_false_ban_has_kept_back() {
+    let mut scene = Scene::new(Known::Pending).await;
+    let (dan, content) = (&scene.dan.id, json!({ "membership": "leave" }));
+    let leave = scene.dans_pen().await.event("m.room.member", Some(dan), content, &scene.open);
+    let ban = scene.dans_ban(scene.eve.user().as_str(), leave.id().as_str()).await;
+    scene.dan_pushes(&scene.home, &ban).await;
+    scene.home.crash_and_restart().await;
+    let Scene { room, carol, eve, home, .. } = &scene;
+    let is_from_us = || {
+        let pushers = eve.pushers_of(|it| it["content"]["body"] == SECRET);
+        pushers.iter().any(|it| it == home.name())
+    };
+    scene.ada.sees(room, &carol.say(room, SECRET).await).await;
+    assert!(!is_from_us());
+
+    scene.dan_pushes(home, &leave).await;
+
+    eventually("its own server pushes it", async || is_from_us().then_some(())).await;
 }
 
 #[tokio::test]
@@ -432,17 +442,12 @@ async fn a_receipt_is_kept_though_its_users_ban_is_pending() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a receipt that the gate has withheld is never sent")]
 async fn a_server_is_sent_the_receipts_that_a_false_ban_has_kept_back() {
-    let Scene { carol, eve, home, .. } = &receipts_cross_a_false_ban().await;
+    let Scene { carol, eve, .. } = &receipts_cross_a_false_ban().await;
 
-    // A server's EDUs are sent in order.
-    let other = carol.create_public_room().await;
-    eve.join(&other, home.name()).await;
-    carol.types(&other, 600_000).await.ok();
+    let edus = json!(eve.is_sent_edu("m.receipt").await).to_string();
 
-    let is_sent = json!(eve.is_sent_edu_with(&other).await).to_string().contains("m.receipt");
-    assert!(is_sent, "known issue: a receipt that the gate has withheld is never sent");
+    assert!(edus.contains(&carol.id), "{edus}");
 }
 
 #[tokio::test]

@@ -9,12 +9,16 @@ use crate::{
     Result,
     cache::ReadCache,
     engine::base::saved::{Saved, impl_part},
-    gate::Holds,
+    gate::{Holds, ServerHolds},
     restrictions::Restrictions,
 };
 
 pub(crate) struct Gated {
     pub(crate) holds: Saved<Holds>,
+    pub(crate) server_holds: Saved<ServerHolds>,
+    /// Whether the pending events have been looked at since the room was loaded. Until then no hold ends, since only
+    /// they fill the list of waiting restrictions.
+    pub(crate) has_resumed: bool,
     /// It is kept only in a room that is small enough for EDUs.
     pub(crate) servers: Arc<BTreeSet<OwnedServerName>>,
     /// What the gate was last asked on. `None` after a load, and while nothing may restrict anybody.
@@ -26,8 +30,10 @@ pub(crate) struct Gated {
 impl Gated {
     pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
         let holds = Saved::load(cache, "holds")?;
-        Ok(Self { holds, servers: Arc::default(), reviewed: None, is_idle: false })
+        let server_holds = Saved::load(cache, "holds on servers")?;
+        let (has_resumed, servers, reviewed, is_idle) = Default::default();
+        Ok(Self { holds, server_holds, has_resumed, servers, reviewed, is_idle })
     }
 }
 
-impl_part!(Gated { parts: [holds], rest: [servers, reviewed, is_idle] });
+impl_part!(Gated { parts: [holds, server_holds], rest: [has_resumed, servers, reviewed, is_idle] });
