@@ -10,6 +10,7 @@ mod receiving;
 mod sending;
 mod spooled;
 mod supplied_states;
+mod unfinished_edits;
 
 use std::{
     sync::Arc,

@@ -1,8 +1,6 @@
 //! Hearing of the room's [backlog](crate::backlog), and making what needs the present wait for it (ruling 36).
 
 use std::{
-    collections::BTreeMap,
-    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     mem,
     sync::{
         Arc,
@@ -12,12 +10,12 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use ruma::{OwnedEventId, OwnedServerName, OwnedUserId, ServerName};
+use ruma::{OwnedEventId, OwnedServerName, ServerName};
 use tokio::time::{sleep, timeout};
-use wade_graph::{Draft, EventHash, Pdu, RoomState, Slot};
+use wade_graph::{Draft, EventHash, Pdu, RoomState};
 use wade_tasks::spawn;
 
-use super::Room;
+use super::{Room, unfinished_edits::Edit};
 use crate::{
     Error, Result, View,
     backlog::{Sighting, Sightings},
@@ -29,9 +27,6 @@ use crate::{
 const SHORTEST_WAIT: Duration = Duration::from_secs(2);
 /// Another server's user has further residents to try.
 const WAIT_OF_A_PEER: Duration = Duration::from_secs(5);
-/// Clients repeat a request that got 503 or no answer, but not for longer than this.
-const REPEATED_FOR: Duration = Duration::from_hours(1);
-const MOST_REMEMBERED: usize = 256;
 
 /// What all the handles of a room share.
 #[derive(Default)]
@@ -39,16 +34,8 @@ pub(super) struct Behind {
     sightings: Mutex<Sightings>,
     /// How many jobs are on their way to the writer with those.
     unheard: AtomicUsize,
-    /// The changes that have begun to wait, and have been neither signed nor refused.
-    unfinished: Mutex<BTreeMap<Edit, Unfinished>>,
-}
-
-/// Its sender, its slot, and a hash of its content.
-type Edit = (OwnedUserId, Slot, u64);
-
-struct Unfinished {
-    seen: RoomState,
-    came: Instant,
+    /// Held while the [unfinished edits](super::unfinished_edits) are changed.
+    pub(super) saving_edits: tokio::sync::Mutex<()>,
 }
 
 /// What a handle knows of the request that it serves.
@@ -190,19 +177,26 @@ impl Room {
     /// waits for the backlog, and is refused if it would overwrite what has come meanwhile.
     /// The handle that it gives does not wait again.
     pub async fn ready_for(&self, draft: &Draft) -> Result<Self> {
-        let may_wait =
-            || self.request.seen.is_some() || !self.request.has_waited && self.may_be_behind();
-        let Some(slot) = draft.slot().filter(|_| may_wait() || self.behind.has_unfinished()) else {
+        if draft.slot().is_none() {
             self.caught_up().await;
             return Ok(self.clone());
-        };
-        let (mut room, key) = (self.before_a_wait(), (draft.sender.clone(), slot, hash_of(draft)));
+        }
         let is_ours = draft.sender.server_name() == self.status.borrow().us;
-        let is_an_edit = is_ours && draft.state_key.as_deref() != Some(draft.sender.as_str());
-        if is_an_edit {
-            room.request.seen = room.request.seen.map(|it| self.behind.begin(key.clone(), it));
+        let (mut room, edit) = (self.before_a_wait(), Edit::of(draft).filter(|_| is_ours));
+        let may_wait = !self.request.has_waited && self.may_be_behind();
+        let mut is_on_disk = false;
+        if let Some((edit, seen)) = edit.as_ref().zip(room.request.seen) {
+            let earlier = self.seen_by_earlier(edit).await?;
+            if earlier.is_none() && may_wait {
+                self.begin_edit(edit.clone(), seen).await?;
+            }
+            (room.request.seen, is_on_disk) =
+                (earlier.or(Some(seen)), earlier.is_some() || may_wait);
         }
         self.caught_up().await;
+        if !may_wait && !is_on_disk && self.request.seen.is_none() {
+            return Ok(self.clone());
+        }
         // A room that has lost events signs nothing yet, and its caller comes again.
         if self.status.borrow().catching_up.is_some() {
             return Ok(room);
@@ -214,8 +208,10 @@ impl Room {
         } else if needs_the_present && !mem::replace(&mut room.request.has_waited, true) {
             self.wait_for_backlog(if is_ours { self.patience() } else { WAIT_OF_A_PEER }).await?;
         }
-        self.behind.unfinished.lock().remove(&key);
-        if let Some(seen) = room.request.seen.filter(|_| needs_the_present && is_an_edit)
+        if let Some(edit) = edit.as_ref().filter(|_| is_on_disk) {
+            self.finish_edit(edit).await?;
+        }
+        if let Some(seen) = room.request.seen.filter(|_| needs_the_present && edit.is_some())
             && let asked = draft.clone()
             && self.read(move |view: &View| view.would_overwrite_news(&asked, seen)).await?
         {
@@ -234,35 +230,8 @@ impl Behind {
     fn handing_over(self: Arc<Self>) -> impl FnOnce(&mut Engine) -> Result<()> {
         move |engine| self.hand_over(engine)
     }
-
-    fn has_unfinished(&self) -> bool {
-        let mut all = self.unfinished.lock();
-        all.retain(|_, it| it.came.elapsed() < REPEATED_FOR);
-        !all.is_empty()
-    }
-
-    /// The state on which an edit was made: `seen`, unless it repeats a request that has not been finished.
-    fn begin(&self, key: Edit, seen: RoomState) -> RoomState {
-        let mut all = self.unfinished.lock();
-        if let Some(earlier) = all.get(&key) {
-            return earlier.seen;
-        }
-        if all.len() >= MOST_REMEMBERED
-            && let Some((oldest, _)) = all.iter().min_by_key(|(_, it)| it.came)
-            && let oldest = oldest.clone()
-        {
-            all.remove(&oldest);
-        }
-        all.insert(key, Unfinished { seen, came: Instant::now() });
-        seen
-    }
 }
 
 fn hashes(ids: &[OwnedEventId]) -> Vec<EventHash> {
     ids.iter().filter_map(|id| EventHash::of(id)).collect()
-}
-
-fn hash_of(draft: &Draft) -> u64 {
-    let content = serde_json::to_string(&draft.content).unwrap_or_default();
-    BuildHasherDefault::<DefaultHasher>::default().hash_one(content)
 }

@@ -109,6 +109,20 @@ async fn an_edit_of_the_evenings_levels_is_refused_however_often_it_is_repeated(
 }
 
 #[tokio::test]
+async fn an_edit_of_the_evenings_levels_is_refused_though_it_is_repeated_after_a_restart() {
+    let mut scene = Scene::new(0).await;
+    scene.bea_is_promoted_at_night().await;
+    let stale = scene.levels_with(&scene.home.user, "cy").await;
+    scene.put(LEVELS, stale.clone()).await.refused(503, CATCHING_UP);
+
+    scene.let_the_gap_fill();
+    until_unflagged(&scene.home.user, &scene.room).await;
+    scene.home.server.crash_and_restart().await;
+
+    scene.put(LEVELS, stale).await.refused(409, "M_UNKNOWN");
+}
+
+#[tokio::test]
 async fn a_change_of_a_slot_that_the_night_left_alone_is_signed_when_the_gap_is_full() {
     let mut scene = Scene::new(100).await;
     scene.bea_is_promoted_at_night().await;
