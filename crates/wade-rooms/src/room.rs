@@ -2,6 +2,7 @@
 
 mod behind;
 mod blocklist;
+mod crossed_settings;
 mod derived;
 mod disputes;
 mod joining;

@@ -2,6 +2,7 @@
 
 mod ancestry;
 mod chains;
+mod crossed_settings;
 mod disclosure;
 mod erased;
 mod excerpts;

@@ -32,8 +32,8 @@ impl View {
             None if is_own => false,
             None => {
                 let old = old.and_then(|it| it.content_as()).unwrap_or_default();
-                let is_stricter =
-                    draft.state_key.as_deref() == Some("") && is_stricter(draft, &old);
+                let is_stricter = draft.state_key.as_deref() == Some("")
+                    && is_stricter(&draft.kind, &draft.content, &old);
                 !is_stricter || is_changed(slot)
             }
         })
@@ -63,23 +63,32 @@ impl View {
     }
 }
 
-/// Whether `draft` is one of the [closable](crate::backlog::CLOSABLE) settings, and lets in only some of those whom `old` does.
-fn is_stricter(draft: &Draft, old: &CanonicalJsonObject) -> bool {
-    if draft.kind != TimelineEventType::RoomServerAcl {
-        let both = strictness(&draft.kind, &draft.content).zip(strictness(&draft.kind, old));
-        return both.is_some_and(|(new, old)| new > old);
+/// Whether `kind` is one of the [closable](crate::backlog::CLOSABLE) settings, and its `new` content lets in only some
+/// of those whom the `old` does.
+pub(super) fn is_stricter(
+    kind: &TimelineEventType,
+    new: &CanonicalJsonObject,
+    old: &CanonicalJsonObject,
+) -> bool {
+    if *kind != TimelineEventType::RoomServerAcl {
+        return strictness(kind, new)
+            .zip(strictness(kind, old))
+            .is_some_and(|(new, old)| new > old);
     }
-    let list = |acl: &CanonicalJsonObject, field| {
-        let entries = acl.get(field).and_then(|it| it.as_array()).into_iter().flatten();
-        BTreeSet::from_iter(entries.filter_map(|it| it.as_str()).map(str::to_owned))
-    };
-    let allows_ips =
-        |acl: &CanonicalJsonObject| acl.get("allow_ip_literals") != Some(&false.into());
-    let (new, allowed) = (&draft.content, list(old, "allow"));
+    let allowed = list_in(old, "allow");
     new != old
-        && (old.is_empty() || allowed.contains("*") || list(new, "allow").is_subset(&allowed))
-        && list(new, "deny").is_superset(&list(old, "deny"))
+        && (old.is_empty() || allowed.contains("*") || list_in(new, "allow").is_subset(&allowed))
+        && list_in(new, "deny").is_superset(&list_in(old, "deny"))
         && (allows_ips(old) || !allows_ips(new))
+}
+
+pub(super) fn list_in(acl: &CanonicalJsonObject, field: &str) -> BTreeSet<String> {
+    let entries = acl.get(field).and_then(|it| it.as_array()).into_iter().flatten();
+    entries.filter_map(|it| it.as_str()).map(str::to_owned).collect()
+}
+
+pub(super) fn allows_ips(acl: &CanonicalJsonObject) -> bool {
+    acl.get("allow_ip_literals") != Some(&false.into())
 }
 
 /// How far a setting keeps people out. `None` for a value that we do not know.

@@ -177,6 +177,51 @@ async fn behind_a_backlog_nothing_is_granted_and_a_raid_can_still_be_stopped() {
     admin.post(&format!("/rooms/{room}/leave"), json!({})).await.ok();
 }
 
+/// If the night has also changed the levels, its settings win in resolution. Otherwise the morning's do.
+async fn stricter_settings_cross(changes_the_levels: bool, restarts: bool) {
+    const ACL: &str = "m.room.server_acl";
+    const HISTORY: &str = "m.room.history_visibility";
+    let mut scene = Scene::new(0).await;
+    let acl = |denied: &[&str]| json!({ "allow": ["*"], "deny": denied });
+    scene.put(ACL, acl(&["pardoned.example"])).await.ok();
+    scene.night_falls().await;
+    let (ada, room) = (&scene.hub.user, scene.room.clone());
+    if changes_the_levels {
+        ada.set_state(&room, LEVELS, scene.levels_with(ada, "bea").await).await;
+    }
+    ada.set_state(&room, ACL, acl(&["night.example"])).await;
+    ada.set_state(&room, HISTORY, json!({ "history_visibility": "joined" })).await;
+    scene.morning().await;
+    scene.put(ACL, acl(&["pardoned.example", "morning.example"])).await.ok();
+    scene.put(HISTORY, json!({ "history_visibility": "invited" })).await.ok();
+    if restarts {
+        scene.home.server.crash_and_restart().await;
+    }
+
+    scene.let_the_gap_fill();
+
+    for user in [&scene.home.user, &scene.hub.user] {
+        let has_both = async || {
+            let (now, history) =
+                tokio::join!(user.content(&room, ACL), user.content(&room, HISTORY));
+            let is_closed = history.body["history_visibility"] == "joined";
+            (is_closed && now.body == acl(&["night.example", "morning.example"])).then_some(())
+        };
+        eventually("the room has what both have closed", has_both).await;
+    }
+}
+
+#[tokio::test]
+async fn a_stricter_setting_behind_a_backlog_keeps_what_the_night_has_closed_even_across_a_restart()
+{
+    stricter_settings_cross(false, true).await;
+}
+
+#[tokio::test]
+async fn a_stricter_setting_behind_a_backlog_counts_though_the_nights_wins_in_resolution() {
+    stricter_settings_cross(true, false).await;
+}
+
 #[tokio::test]
 async fn a_ban_behind_a_backlog_counts_though_it_seems_to_repeat_one_that_the_night_has_lifted() {
     let mut scene = Scene::new(0).await;
