@@ -1,7 +1,7 @@
 //! What a room knows that it has yet to apply (rulings 36 and 39; journal/being-behind.md).
 //!
 //! The *backlog* is the events that a witness has named as its heads, or has signed and we have acknowledged,
-//! and that are not in the graph. Only a witness's word counts, so no mere member can hold up the room's changes.
+//! and that are not in the graph. A mere member's word counts only just after a start, while no witness is heard.
 
 use std::{collections::BTreeMap, time::Instant};
 

@@ -255,6 +255,34 @@ async fn an_upgrade_is_refused_if_the_night_has_replaced_the_room() {
 }
 
 #[tokio::test]
+async fn an_upgrade_waits_for_a_members_backlog_while_no_witness_is_in_reach() {
+    let mut scene = Scene::new(0).await;
+    let (far, room) = (Member::new(&scene.world, Speaks::Wade).await, scene.room.clone());
+    far.user.join(&room, scene.hub.name()).await;
+    until_unflagged(&far.user, &room).await;
+    scene.night_falls().await;
+    scene.hub.gate.release();
+    scene.hub.user.act(&room, "ban", &scene.bob).await.ok();
+    far.gets(&room, &scene.hub.user.say(&room, "Good night").await).await;
+    scene.hub.server.kill();
+    FILLING.iter().chain(&[".relay/"]).for_each(|request| far.gate.hold(request));
+    scene.home.server.start().await;
+    let (admin, path) = (&scene.home.user, format!("/rooms/{room}/upgrade"));
+    let upgrade = || admin.post(&path, json!({ "new_version": "12" }));
+
+    eventually("it says that it is behind", async || is_interim(admin, &room).await.then_some(()))
+        .await;
+    upgrade().await.refused(503, CATCHING_UP);
+
+    far.gate.release();
+    scene.home.gate.release();
+    until_unflagged(admin, &room).await;
+    let new = upgrade().await.text("replacement_room");
+    let member = admin.content(&new, &format!("m.room.member/{}", scene.bob.id)).await;
+    assert_eq!(member.text("membership"), "ban");
+}
+
+#[tokio::test]
 async fn a_resident_holds_up_nothing_once_it_is_banned() {
     let world = World::new();
     let (mut home, (hub, gate), founder) =

@@ -168,6 +168,9 @@ impl Tracker<'_> {
                 shown.give_up_heads(&server, sighting.unusable);
                 sighting.spooled.into_iter().for_each(|it| shown.add_pushed(&server, it.1, now));
                 sighting.spooled_settings.into_iter().for_each(|it| shown.add_setting(Some(it)));
+            } else {
+                sighting.heads.into_iter().for_each(|it| self.hear_stand_in(&server, it));
+                self.own.shown.give_up_heads(&server, sighting.unusable);
             }
             sighting.spooled_change.into_iter().for_each(|it| self.add_spooled_change(it));
         }

@@ -9,7 +9,7 @@ use std::{
 use ruma::{OwnedServerName, ServerName};
 use serde::{Deserialize, Serialize};
 use wade_graph::{EventHash, Graph, Slot};
-use wade_store::Batch;
+use wade_store::{Batch, StreamPosition};
 
 use super::Tracker;
 use crate::{
@@ -30,12 +30,26 @@ const UNNAMED: Duration = Duration::from_mins(10);
 const UNNAMED_WHILE_MOVING: Duration = Duration::from_hours(1);
 /// A server's events mostly descend from its earlier ones, so the last few stand for all.
 const MOST_PUSHED: usize = 64;
+/// As many as are asked after a start.
+const MOST_STAND_INS: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum ShownAs {
     /// All that the witness had. Once we have that, whatever it has named before is done with.
     Heads,
     Pushes,
+    /// The heads of a mere member, which [stands in](StandIns) for the witnesses.
+    MembersHeads,
+}
+
+/// After a start, the members' heads count until a witness has named its own. They may have all that the witnesses
+/// did before those went out of reach. One may be lying, so they hold up changes once, and for [`STANDSTILL`] at most.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum StandIns {
+    Needed,
+    Since(Instant),
+    #[default]
+    NotNeeded,
 }
 
 /// Some events that were shown, and that the room may still lack.
@@ -62,6 +76,7 @@ pub(super) struct Shown {
     settings: BTreeMap<Slot, EventHash>,
     /// The servers with a moderator, by these levels.
     moderators: Option<(Levels, BTreeSet<OwnedServerName>)>,
+    stand_ins: StandIns,
     progress_at: Option<Instant>,
     backlog: Backlog,
     /// Only what is overdue is saved, so a room that keeps up writes nothing.
@@ -104,7 +119,12 @@ impl Shown {
         let accounts = stored.into_iter().map(|(by, it)| (by, Account::new(it, Since::Long, now)));
         let awaited_since = is_saved.then_some(Since::Long);
         let backlog = Backlog { awaited_since, is_overdue: is_saved, ..Backlog::default() };
-        Ok(Self { accounts: accounts.collect(), backlog, is_saved, ..Self::default() })
+        let last = cache.store.mark(cache.number, StreamPosition(u64::MAX))?;
+        let stand_ins = match last.is_some_and(|(_, mark)| !mark.state.is_partial()) {
+            true => StandIns::Needed,
+            false => StandIns::NotNeeded,
+        };
+        Ok(Self { accounts: accounts.collect(), stand_ins, backlog, is_saved, ..Self::default() })
     }
 
     pub(super) fn backlog(&self) -> &Backlog {
@@ -115,18 +135,33 @@ impl Shown {
         self.accounts.clear();
         self.unusable.clear();
         self.settings.clear();
+        self.stand_ins = StandIns::NotNeeded;
     }
 
     pub(super) fn note_progress(&mut self, at: Instant) {
         self.progress_at = self.progress_at.max(Some(at));
     }
 
-    pub(super) fn set_heads(&mut self, by: &ServerName, mut heads: Vec<EventHash>, now: Instant) {
+    pub(super) fn set_heads(&mut self, by: &ServerName, heads: Vec<EventHash>, now: Instant) {
+        if mem::take(&mut self.stand_ins) != StandIns::NotNeeded {
+            self.accounts.retain(|(_, shown_as), _| *shown_as != ShownAs::MembersHeads);
+            self.has_changed = true;
+        }
+        self.set_heads_as(ShownAs::Heads, by, heads, now);
+    }
+
+    fn set_heads_as(
+        &mut self,
+        shown_as: ShownAs,
+        by: &ServerName,
+        mut heads: Vec<EventHash>,
+        now: Instant,
+    ) {
         if let Some(unusable) = self.unusable.get_mut(by) {
             unusable.retain(|it| heads.contains(it));
             heads.retain(|it| !unusable.contains(it));
         }
-        let key = (by.to_owned(), ShownAs::Heads);
+        let key = (by.to_owned(), shown_as);
         match self.accounts.get_mut(&key) {
             Some(account) => {
                 account.named_at = now;
@@ -137,8 +172,9 @@ impl Shown {
     }
 
     pub(super) fn give_up_heads(&mut self, by: &ServerName, heads: Vec<EventHash>) {
-        let account = self.accounts.get_mut(&(by.to_owned(), ShownAs::Heads));
-        for showing in account.into_iter().flat_map(Account::showings) {
+        let kinds = (by.to_owned(), ShownAs::Heads)..=(by.to_owned(), ShownAs::MembersHeads);
+        let accounts = self.accounts.range_mut(kinds).filter(|(it, _)| it.1 != ShownAs::Pushes);
+        for showing in accounts.flat_map(|(_, account)| account.showings()) {
             for head in showing.events.extract_if(.., |it| heads.contains(it)) {
                 self.unusable.entry(by.to_owned()).or_default().insert(head);
             }
@@ -174,11 +210,23 @@ impl Shown {
         self.accounts.values_mut().for_each(|account| account.oldest.since = Since::Long);
     }
 
+    /// Whether the members' word still counts. The first call begins its time.
+    fn heeds_stand_ins(&mut self, now: Instant) -> bool {
+        if self.stand_ins == StandIns::Needed {
+            self.stand_ins = StandIns::Since(now);
+        }
+        self.end_of_stand_ins().is_some_and(|it| now < it)
+    }
+
+    fn end_of_stand_ins(&self) -> Option<Instant> {
+        if let StandIns::Since(then) = self.stand_ins { Some(then + STANDSTILL) } else { None }
+    }
+
     /// When the backlog changes with nothing but time.
     pub(super) fn moments(&self) -> impl Iterator<Item = Instant> {
         self.accounts.values().flat_map(|it| {
             let ends = [it.stands_still_at(self.progress_at), it.forgotten_at(self.progress_at)];
-            ends.into_iter().chain(it.oldest.since.late_at())
+            ends.into_iter().chain(it.oldest.since.late_at()).chain(self.end_of_stand_ins())
         })
     }
 }
@@ -215,6 +263,25 @@ impl Tracker<'_> {
         Ok(self.own.shown.moderators.iter().any(|(_, all)| all.contains(server)))
     }
 
+    /// `member` is no witness, and has named its `heads`.
+    pub(super) fn hear_stand_in(&mut self, member: &ServerName, heads: Vec<EventHash>) {
+        let (shown, now) = (&self.own.shown, self.own.now);
+        let is_new = !shown.accounts.contains_key(&(member.to_owned(), ShownAs::MembersHeads));
+        if shown.stand_ins == StandIns::NotNeeded
+            || is_new && shown.accounts.len() >= MOST_STAND_INS
+            || !self.is_member(member)
+        {
+            return;
+        }
+        // If all moderators are ours, no backlog has anything that a change could undo.
+        let mut moderators = self.own.shown.moderators.iter().flat_map(|(_, all)| all);
+        if moderators.any(|it| self.is_member(it))
+            && (self.own.shown.heeds_stand_ins(now) || !is_new)
+        {
+            self.own.shown.set_heads_as(ShownAs::MembersHeads, member, heads, now);
+        }
+    }
+
     pub(super) fn is_member(&self, server: &ServerName) -> bool {
         self.audience.outbox.destinations().contains(server)
     }
@@ -230,7 +297,8 @@ impl Tracker<'_> {
                 self.own.shown.has_changed = true;
                 continue;
             }
-            if now < account.stands_still_at(progress_at) {
+            let counts = key.1 != ShownAs::MembersHeads || self.own.shown.heeds_stand_ins(now);
+            if counts && now < account.stands_still_at(progress_at) {
                 let since = account.oldest.since;
                 backlog.awaited_since =
                     Some(backlog.awaited_since.map_or(since, |it| it.min(since)));
@@ -256,7 +324,7 @@ impl Tracker<'_> {
         if let Some(latest) = &mut account.latest
             && self.is_done_with(latest)?
         {
-            if shown_as == ShownAs::Heads {
+            if shown_as != ShownAs::Pushes {
                 return Ok(None);
             }
             account.latest = None;
