@@ -44,5 +44,5 @@ None of these was built.
 - A stricter setting goes on unless its slot is known to have changed. So it replaces a change of the night that we have not seen, until [the two are merged](bugs/a-stricter-setting-replaced-an-unseen-one.md).
 - A client that reads the levels behind a backlog, and writes only after the gap is full, is not refused. It has been sent the new levels by then, as in any race between two moderators.
 - If no witness is in reach and a mere member gives the backlog, changes wait [only after a start](bugs/a-members-backlog-made-nothing-wait.md).
-- A member whose invented parents a witness builds on keeps us behind that witness. Changes need not wait once the witness has denied all that we lack, unless one to their slot is held.
+- A member whose invented parents a witness builds on keeps us [a few seconds](bugs/a-member-held-up-changes-through-a-witness.md) behind that witness.
 - The searches and the spool still go by their own timers for being behind.

@@ -217,6 +217,7 @@ impl Driver {
             return;
         }
         self.lost_listed = Instant::now();
+        self.gaps.is_behind_a_witness = self.room.watch().borrow().backlog.is_overdue();
         let lost = self.gaps.lost(self.lost_listed, &self.sources);
         let Some(mut inquiry) = self.inquiry.take_if(|_| !lost.is_empty()) else { return };
         let room = self.room.clone();

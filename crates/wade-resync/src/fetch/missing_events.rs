@@ -137,6 +137,7 @@ pub(super) struct Gaps {
     backlog_until: Option<Instant>,
     behind_until: Option<Instant>,
     spool_front: Option<SpoolFront>,
+    pub(super) is_behind_a_witness: bool,
     /// Whether none of our users is in the room.
     is_out: bool,
     /// Peers refuse a server that is out nearly everything. So from a refusal until the next find, the searches
@@ -180,6 +181,7 @@ impl Gaps {
             backlog_until: None,
             behind_until: None,
             spool_front: None,
+            is_behind_a_witness: false,
             is_out: false,
             next_shared_turn: None,
             wants_former_servers: false,
@@ -216,7 +218,8 @@ impl Gaps {
 
     /// The events that nobody seems to have, each with whether it has been denied for long. They are sought all the same.
     pub(super) fn lost(&self, now: Instant, sources: &Sources) -> Vec<(OwnedEventId, bool)> {
-        let lost = self.searches.iter().filter(|(_, it)| it.is_lost(now, sources.members().len()));
+        let (members, is_behind) = (sources.members().len(), self.is_behind_a_witness);
+        let lost = self.searches.iter().filter(|(_, it)| it.is_lost(now, members, is_behind));
         lost.map(|(event, it)| (event.clone(), it.is_hopeless(now))).collect()
     }
 
@@ -472,7 +475,9 @@ impl Gaps {
                 search.first_denied.get_or_insert(now);
             }
             if matches!(question, Question::Event(..)) {
-                search.count_request(matches!(outcome, Outcome::Refused).then_some(&server));
+                let denier = matches!(outcome, Outcome::Refused).then_some(&server);
+                search.is_denied_by_a_witness |= denier.is_some_and(|it| sources.is_witness(it));
+                search.count_request(denier);
             }
             if search.is_eager() {
                 search.for_the_room = None;

@@ -57,6 +57,7 @@ pub(super) struct Search {
     pub(super) silent_signer: Option<OwnedServerName>,
     /// The servers that should have the event, and have yet to deny it.
     holders: Vec<OwnedServerName>,
+    pub(super) is_denied_by_a_witness: bool,
     /// How many requests for the event alone have ended.
     asked_in_vain: usize,
     /// How often a server that has gone has been asked.
@@ -70,6 +71,7 @@ impl Search {
         let (tried, outstanding) = (Vec::new(), Vec::new());
         let mut search = Self {
             holders: vec![want.origin.clone(), want.author.clone()],
+            is_denied_by_a_witness: false,
             asked_in_vain: 0,
             want,
             trail,
@@ -121,8 +123,12 @@ impl Search {
 
     /// Whether those who should have the event deny it, and a round of the room's `members` did no better.
     /// One that is silent may be restarting, and is awaited until the search is hopeless.
-    pub(super) fn is_lost(&self, now: Instant, members: usize) -> bool {
-        let is_denied = self.holders.is_empty() && self.first_denied.is_some();
+    ///
+    /// But if the room `is_behind` a witness, that may have gone on already, and its denial is enough. Otherwise a
+    /// member that answers only the witness could keep us a minute behind for good.
+    pub(super) fn is_lost(&self, now: Instant, members: usize, is_behind: bool) -> bool {
+        let is_denied = (self.holders.is_empty() || is_behind && self.is_denied_by_a_witness)
+            && self.first_denied.is_some();
         self.want.needed_as != NeededAs::Hole
             && (is_denied && self.asked_in_vain >= members.min(ROUND) || self.is_hopeless(now))
     }

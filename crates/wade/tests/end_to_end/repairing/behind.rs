@@ -397,6 +397,31 @@ async fn what_a_witness_has_signed_holds_up_changes_and_what_a_mere_member_has_s
     eventually("it is signed", async || (topic("Drills").await.status == 200).then_some(())).await;
 }
 
+/// A silent author alone would be awaited for a minute, which is longer than a change waits.
+#[tokio::test]
+async fn a_members_invented_parent_holds_up_no_change_though_a_witness_builds_on_its_child() {
+    let scene = Scene::new(55).await;
+    let Scene { world, hub, home, room, .. } = &scene;
+    let mal = Member::new(world, Speaks::Wade).await;
+    mal.user.join(room, hub.name()).await;
+    let last = mal.user.say(room, "Hello").await;
+    home.gets(room, &last).await;
+    mal.gate.shut_out(home.name());
+    let (mals_key, hubs_key) = (mal.server.identity(), hub.server.identity());
+    let pen = Pen::forging(&mals_key, &mal.user.id, &hub.user, room).await.at_depth(30);
+    let invented = pen.message("Invented", &last);
+    let parents = [&last, invented.id().as_str()];
+    let child = pen.merge("m.room.message", None, json!({ "body": "Hello again" }), &parents);
+    push(&Puppet::in_place_of(world, &mal.server), &hub.server, &[pdu(&child)]).await.ok();
+    let hubs_pen = Pen::forging(&hubs_key, &hub.user.id, &hub.user, room).await.at_depth(31);
+    let built = hubs_pen.message("Quite", child.id().as_str());
+    push(&Puppet::in_place_of(world, &hub.server), &home.server, &[pdu(&child), pdu(&built)])
+        .await
+        .ok();
+
+    scene.put("m.room.topic", json!({ "topic": "Lathes" })).await.ok();
+}
+
 #[tokio::test]
 async fn a_gap_is_filled_by_the_standard_requests_if_it_cannot_be_pulled() {
     let mut scene = Scene::new(0).await;
