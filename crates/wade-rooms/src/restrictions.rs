@@ -5,7 +5,7 @@
 use std::{mem, sync::Arc};
 
 use imbl::ordmap::DiffItem;
-use ruma::{OwnedEventId, OwnedServerName, OwnedUserId, ServerName, events::TimelineEventType};
+use ruma::{OwnedEventId, OwnedUserId, ServerName, UserId, events::TimelineEventType};
 use serde::{Deserialize, Serialize};
 use wade_graph::{EventHash, EventIndex, HistoryVisibility, Membership, Pdu, Prefix, Slot};
 
@@ -73,9 +73,9 @@ enum Kept {
 }
 
 impl Kept {
-    fn forced_server(&self) -> Option<&OwnedServerName> {
+    fn forced_server(&self) -> Option<&ServerName> {
         match self {
-            Self::Removal(remover) => remover.forced_server.as_ref(),
+            Self::Removal(remover) => remover.target.as_deref().map(UserId::server_name),
             Self::Nothing | Self::Setting(_) => None,
         }
     }
@@ -92,8 +92,8 @@ impl PartialEq for Kept {
 #[derive(Clone, Debug)]
 pub(crate) struct Remover {
     pub(crate) sender: OwnedUserId,
-    /// That of its target, unless they have left by themselves.
-    forced_server: Option<OwnedServerName>,
+    /// `None` if they have left by themselves.
+    pub(crate) target: Option<OwnedUserId>,
     pub(crate) depth: u64,
     pub(crate) is_ban: bool,
     /// Its auth events.
@@ -154,10 +154,7 @@ impl Unsettled {
         let kept = match restriction.target {
             Target::User(..) => Kept::Removal(Remover {
                 sender: event.sender().to_owned(),
-                forced_server: event
-                    .target()
-                    .filter(|&it| it != event.sender())
-                    .map(|it| it.server_name().to_owned()),
+                target: event.target().filter(|&it| it != event.sender()).map(Into::into),
                 depth: event.depth(),
                 is_ban: event.membership() == Some(Membership::Ban),
                 cited: event.auth_events().iter().filter_map(|id| EventHash::of(id)).collect(),
@@ -238,12 +235,20 @@ impl Unsettled {
     }
 
     /// The servers whose users are kicked or banned, once for each such event.
-    pub(crate) fn forced_servers(&self) -> impl Iterator<Item = &OwnedServerName> {
+    pub(crate) fn forced_servers(&self) -> impl Iterator<Item = &ServerName> {
         self.0.values().filter_map(Kept::forced_server)
     }
 
+    /// The users who are banned, once for each such event.
+    pub(crate) fn banned(&self) -> impl Iterator<Item = &UserId> {
+        self.0.values().filter_map(|kept| match kept {
+            Kept::Removal(remover) if remover.is_ban => remover.target.as_deref(),
+            _ => None,
+        })
+    }
+
     /// The server that has these `members`, if one of them is kicked or banned.
-    pub(crate) fn forced_server_of(&self, members: Prefix) -> Option<&OwnedServerName> {
+    pub(crate) fn forced_server_of(&self, members: Prefix) -> Option<&ServerName> {
         let [first, last] = [0, u8::MAX].map(|it| Target::User(members, Slot([it; 32])));
         self.aimed_at(first, last).find_map(|(_, kept)| kept.forced_server())
     }
@@ -253,7 +258,7 @@ impl Unsettled {
     pub(crate) fn changed_since<'a>(
         &'a self,
         earlier: &'a Self,
-    ) -> impl Iterator<Item = Option<&'a OwnedServerName>> {
+    ) -> impl Iterator<Item = Option<&'a ServerName>> {
         earlier.0.diff(&self.0).filter_map(|change| {
             let (DiffItem::Add(key, kept)
             | DiffItem::Update { new: (key, kept), .. }

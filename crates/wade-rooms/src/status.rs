@@ -10,7 +10,7 @@ use std::{
 
 use ruma::{OwnedEventId, OwnedServerName};
 use serde::{Deserialize, Serialize};
-use wade_graph::{EventHash, EventIndex, RoomState, ServerAcl, Slot, State};
+use wade_graph::{Event, EventHash, EventIndex, RoomState, ServerAcl, Slot, State};
 use wade_store::{
     StreamPosition,
     rooms::{LogIndex, Mark, OutboxIndex},
@@ -77,6 +77,8 @@ pub struct Status {
     pub destinations: Destinations,
     /// That of `state`.
     pub acl: Arc<ServerAcl>,
+    /// The event that has set it, which is an earlier one while we hold the latest stripped.
+    pub(crate) acl_event: Option<Arc<Event>>,
     /// Whether `state` has an `m.room.policy` event, which may name a policy server.
     pub(crate) has_policy: bool,
 

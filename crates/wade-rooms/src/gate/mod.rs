@@ -103,11 +103,16 @@ impl<'a, G: Graph> Gate<'a, G> {
         if let Some(member) = member.filter(|&it| access(Some(it)) > Access::Out) {
             return self.may_have_ended(member, Exits::All);
         }
-        let line = self.line_of(member)?;
+        Ok(self.may_ban(user)? || !self.settings(StateEventType::RoomJoinRules)?.is_empty())
+    }
+
+    /// Whether a ban of `user` stands, though the state does not have it.
+    pub(crate) fn may_ban(&self, user: &UserId) -> Result<bool, G::Error> {
+        let slot = Slot::member(user);
+        let line = self.line_of(self.state.get(self.graph, slot)?)?;
         let bans = self.attested.removals_after(slot, &line);
         Ok(bans.iter().any(|it| it.event.membership() == Some(Membership::Ban))
-            || self.has_undecided_removal(user, &line, &[], Exits::All)?
-            || !self.settings(StateEventType::RoomJoinRules)?.is_empty())
+            || self.has_undecided_removal(user, &line, &[], Exits::All)?)
     }
 
     /// Whether the room's history may be closed to those who are not in it.
@@ -212,7 +217,7 @@ impl<'a, G: Graph> Gate<'a, G> {
     }
 
     /// The restrictions of a `kind` that the state has not replaced.
-    fn settings(&self, kind: StateEventType) -> Result<Vec<&Pdu>, G::Error> {
+    pub(crate) fn settings(&self, kind: StateEventType) -> Result<Vec<&Pdu>, G::Error> {
         let slot = Slot::of(kind.clone());
         let attested = self.attested.standing_in(self.graph, self.state, kind)?;
         let mut settings = Vec::from_iter(attested.into_iter().map(|it| &it.event));

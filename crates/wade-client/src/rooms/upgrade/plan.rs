@@ -12,12 +12,13 @@ use wade_rooms::{Error, View};
 use crate::rooms::state_content;
 
 /// The state that the new room starts with, besides its power levels.
-const SETTINGS: [Kind; 9] = [
+const SETTINGS: [Kind; 10] = [
     Kind::RoomJoinRules,
     Kind::RoomHistoryVisibility,
     Kind::RoomGuestAccess,
     Kind::RoomEncryption,
     Kind::RoomServerAcl,
+    Kind::RoomPolicy,
     Kind::RoomName,
     Kind::RoomTopic,
     Kind::RoomAvatar,
@@ -84,6 +85,10 @@ impl Upgrade {
         }
         let mut copies = self.copies(old, candidates)?;
         copies.retain(|copy| !copy.content.is_empty());
+        // The new room could never come to count them.
+        let uncounted = old.uncounted_bans()?;
+        let uncounted = uncounted.iter().filter(|&it| it != user);
+        copies.extend(uncounted.map(|it| Draft::membership(user, it, Membership::Ban, [].into())));
         self.require_no_banned_creator(&copies)?;
         Ok(Plan { state: state.state(), creation: canonical(creation.into()), first, copies })
     }
@@ -132,7 +137,7 @@ impl Upgrade {
     }
 
     fn setting(&self, old: &View, kind: Kind) -> Result<Draft> {
-        let mut content = state_content(old, kind.clone())?;
+        let mut content = json!(old.strictest_setting(kind.clone())?);
         // Clients go on encrypting after this event is redacted or emptied.
         if kind == Kind::RoomEncryption
             && !content["algorithm"].is_string()

@@ -50,6 +50,7 @@ impl Engine {
             was_confirmed: self.base.participation.confirmation.was_confirmed(),
             destinations: self.audience.outbox.destinations().clone(),
             acl: self.audience.announced.acl().clone(),
+            acl_event: self.audience.announced.acl_event.clone(),
             has_policy: self.timeline.policy.is_set(),
             mark,
             missing: self.base.pending.missing.clone(),

@@ -23,8 +23,8 @@ impl Dispatch<'_> {
         let has_an_acl = waiting.acls().next().is_some();
         let all = || {
             let denied = has_an_acl.then(|| self.audience.outbox.destinations().servers());
-            let named = holds.servers().chain(waiting.forced_servers());
-            named.chain(denied.into_iter().flatten()).cloned().collect()
+            let others = holds.servers().chain(denied.into_iter().flatten()).cloned();
+            others.chain(waiting.forced_servers().map(Into::into)).collect()
         };
         let Some((state, lists)) = reviewed else { return Ok(all()) };
         if holds.is_empty() && !has_an_acl && waiting.forced_servers().next().is_none() {
@@ -32,7 +32,8 @@ impl Dispatch<'_> {
         }
         let both = gate.restrictions.undecided().into_iter().zip(lists.undecided());
         let changed = both.flat_map(|(now, then)| now.changed_since(then));
-        let Some(mut servers) = changed.map(|it| it.cloned()).collect::<Option<BTreeSet<_>>>()
+        let Some(mut servers) =
+            changed.map(|it| it.map(ToOwned::to_owned)).collect::<Option<BTreeSet<_>>>()
         else {
             return Ok(all());
         };
@@ -44,7 +45,7 @@ impl Dispatch<'_> {
             }
             let named =
                 gate.restrictions.undecided().map(|it| it.forced_server_of(change.slot.server()));
-            servers.extend(named.into_iter().flatten().cloned());
+            servers.extend(named.into_iter().flatten().map(ToOwned::to_owned));
             // The ACL may deny a server that has just entered.
             if let Some(member) = change.new.filter(|_| has_an_acl) {
                 let member = gate.graph.event(member.event)?;

@@ -10,6 +10,7 @@ mod attested;
 mod basis;
 mod foreseen;
 mod gate;
+mod handed_on;
 mod removed_servers;
 mod servers;
 mod stays;

@@ -526,6 +526,49 @@ async fn nobody_walks_into_a_room_whose_closing_is_attested() {
     carol.say(room, "The members go on").await;
 }
 
+async fn an_upgrade_keeps_out_whom_the_old_room_did(known: Known) {
+    let scene = Scene::new(known).await;
+    let mut levels = scene.ada.content(&scene.room, "m.room.power_levels").await.ok();
+    levels["users"][&scene.carol.id] = 150.into();
+    let (ada, room) = (&scene.ada, &scene.room.clone());
+    let policy = json!({ "via": "policy.example", "public_keys": { "ed25519": "A".repeat(43) } });
+    ada.set_state(room, "m.room.policy", policy.clone()).await;
+    scene.carol.sees(room, &ada.set_state(room, "m.room.power_levels", levels).await).await;
+    let (pen, closed) = (scene.dans_pen().await.at_depth(30), json!({ "join_rule": "invite" }));
+    let lost = pen.message("Lost", &scene.open);
+    let parent = if known == Known::Pending { lost.id().as_str() } else { &scene.open };
+    let closing = pen.event("m.room.join_rules", Some(""), closed.clone(), parent);
+    for change in [closing, scene.dans_ban(&scene.bob.id, parent).await] {
+        match known {
+            Known::Pending => scene.dan_pushes(&scene.home, &change).await,
+            _ => scene.attest(&change).await,
+        }
+    }
+    // A moderator's pending event holds up an upgrade until its parent is given up.
+    let (carol, path) = (&scene.carol, format!("/rooms/{room}/upgrade"));
+    let upgrade = async || {
+        let answer = carol.post(&path, json!({ "new_version": "12" })).await;
+        (answer.status != 503).then(|| answer.text("replacement_room"))
+    };
+
+    let new = eventually("it is upgraded", upgrade).await;
+
+    let member = carol.content(&new, &format!("m.room.member/{}", scene.bob.id)).await;
+    assert_eq!(member.body["membership"], "ban");
+    assert_eq!(carol.content(&new, "m.room.join_rules").await.ok(), closed);
+    assert_eq!(carol.content(&new, "m.room.policy").await.ok(), policy);
+}
+
+#[tokio::test]
+async fn an_upgrade_keeps_a_ban_and_a_closing_that_are_attested() {
+    an_upgrade_keeps_out_whom_the_old_room_did(Known::Attested).await;
+}
+
+#[tokio::test]
+async fn an_upgrade_keeps_a_ban_and_a_closing_that_are_pending() {
+    an_upgrade_keeps_out_whom_the_old_room_did(Known::Pending).await;
+}
+
 #[tokio::test]
 async fn nobody_is_vouched_for_by_a_room_from_which_their_ban_is_attested() {
     let mut scene = Scene::new(Known::Attested).await;
