@@ -244,12 +244,12 @@ impl Driver {
 
     fn carry_out(&mut self, now: Instant, effect: Effect) {
         match effect {
-            Effect::Send(Push { peer, contents, caution, bytes, crowd }) => {
+            Effect::Send(Push { peer, contents, caution, bytes, can_wait }) => {
                 let wait = self.transport.uplink().book_push(bytes);
                 self.machine.handle(now, Input::UplinkFull(wait));
                 let (sender, refusers) = (self.sender.clone(), self.refusers.clone());
                 let inputs = self.inputs.clone();
-                spawn(may_give_way(crowd, async move {
+                spawn(may_give_way(can_wait, async move {
                     let outcome = sender.send(&peer, contents, caution).await;
                     if matches!(outcome, Outcome::PutAside) {
                         refusers.send(peer.clone()).ok();

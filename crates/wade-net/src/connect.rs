@@ -31,7 +31,7 @@ use tokio::{
 };
 use tokio_rustls::TlsConnector;
 use url::{Position, Url};
-use wade_tasks::{Side, may_give_way, present_crowd, shake_hands, spawn_worker};
+use wade_tasks::{Side, is_giving_way, may_give_way, shake_hands, spawn_worker};
 
 use crate::{
     Error, HANDSHAKE_BYTES, Network, Settings, SetupError, Stream, Uplink,
@@ -242,7 +242,7 @@ impl Connection {
                 unwanted.stream.shutdown().await.ok();
             }
         };
-        spawn_worker("outgoing connection", may_give_way(present_crowd(), drive));
+        spawn_worker("outgoing connection", may_give_way(is_giving_way(), drive));
         Ok(Self { sender, authority, is_reusable: true, socket })
     }
 

@@ -22,7 +22,7 @@ mod turns;
 pub use self::{
     backoff::Backoff,
     blocking::{blocking, keep_threads, start_blocking},
-    giving_way::{Crowd, Queue, give_way, may_give_way, present_crowd},
+    giving_way::{Queue, give_way, is_giving_way, may_give_way},
     handshakes::{Side, shake_hands},
     spawn::{Unfinished, failed_service, joined, spawn, spawn_service, spawn_worker},
     turns::Turns,

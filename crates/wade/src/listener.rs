@@ -39,7 +39,7 @@ use tower::ServiceExt;
 use wade_http::{Connections, MatrixError};
 use wade_limits::sizes;
 use wade_net::Uplink;
-use wade_tasks::{Crowd, Side, give_way, may_give_way, shake_hands};
+use wade_tasks::{Side, give_way, may_give_way, shake_hands};
 
 use self::dropped::{CROWDED_OUT, SLOW_HANDSHAKE};
 
@@ -114,9 +114,8 @@ impl Listener {
                     let (router, stop) = (router.clone(), stop.child_token());
                     let connection = Connection::new(remote, &budgets, router, stop);
                     let (tls, uplink) = (self.tls.clone(), self.uplink.clone());
-                    let crowd = uplink.as_ref().map(|_| Crowd::Callers);
                     let serve = connection.open(stream, tls, uplink, line.clone());
-                    connections.spawn(may_give_way(crowd, serve));
+                    connections.spawn(may_give_way(false, serve));
                 }
                 // Most likely out of files, which passes as connections end.
                 Err(error) => {
@@ -266,7 +265,7 @@ impl Connection {
 
     async fn answer(&self, mut request: http::Request<Incoming>) -> Result<Response, Infallible> {
         // That is for each request's handler to choose.
-        give_way(None);
+        give_way(false);
         request.extensions_mut().insert(self.account.clone());
         // A long poll changes nothing, so there is no need to let it finish.
         let interruptible = wade_http::is_read_only(request.method(), request.uri().path());

@@ -27,10 +27,6 @@ const BLOCKING_THREADS_FOR_A_CORE: usize = 4;
 /// on a starved server, and a join would wait that long for each of them (journal/being-heard.md).
 const STEPS_BETWEEN_LOOKS: u32 = 4;
 
-/// A task that another thread has woken, as each read and each commit does, waits in a queue of its own. Left to
-/// itself a busy async thread takes one of those in 200 µs, which is fewer than a room's callers bring.
-const STEPS_BETWEEN_OTHERS: u32 = 2;
-
 pub(crate) fn runtime(has_remote_database: bool) -> io::Result<Runtime> {
     let cpus = cpus();
     let blocking_threads = match has_remote_database {
@@ -41,7 +37,6 @@ pub(crate) fn runtime(has_remote_database: bool) -> io::Result<Runtime> {
     runtime::Builder::new_multi_thread()
         .on_thread_start(move || queue.use_on_this_thread())
         .event_interval(STEPS_BETWEEN_LOOKS)
-        .global_queue_interval(STEPS_BETWEEN_OTHERS)
         .worker_threads(cpus.min(MAX_ASYNC_THREADS))
         .max_blocking_threads(blocking_threads)
         .thread_keep_alive(Duration::from_secs(1))

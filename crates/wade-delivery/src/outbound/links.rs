@@ -10,7 +10,6 @@ use std::{
 use ruma::{OwnedRoomId, OwnedServerName, ServerName};
 use wade_net::{HANDSHAKE_BYTES, HEAD_BYTES};
 use wade_rooms::OutboxIndex;
-use wade_tasks::Crowd;
 
 use super::{
     link::{Batch, Ending, Link, Outcome, Queue},
@@ -62,15 +61,13 @@ pub(super) enum Contents {
 }
 
 impl Contents {
-    /// Our own events are in none, and nor is a conversation in a small room.
-    fn crowd(&self, queue: Queue) -> Option<Crowd> {
+    /// Our own events cannot, nor a newcomer's that we carry, nor a conversation in a small room.
+    fn can_wait(&self, queue: Queue) -> bool {
         match (self, queue) {
-            (_, Queue::Failing) => Some(Crowd::Routine),
-            (_, Queue::Close) | (Self::Own(_), _) => None,
-            (Self::Carried(shares), _) if shares.iter().any(Share::is_urgent) => {
-                Some(Crowd::Introductions)
-            }
-            (Self::Carried(_) | Self::Edus, _) => Some(Crowd::Routine),
+            (_, Queue::Failing) => true,
+            (_, Queue::Close) | (Self::Own(_), _) => false,
+            (Self::Carried(shares), _) => !shares.iter().any(Share::is_urgent),
+            (Self::Edus, _) => true,
         }
     }
 
@@ -102,8 +99,8 @@ pub(super) struct Push {
     pub(super) contents: Contents,
     pub(super) caution: Option<Caution>,
     pub(super) bytes: usize,
-    /// Among whom it gives way to our other work, if we are short of a core.
-    pub(super) crowd: Option<Crowd>,
+    /// Whether it gives way to our other work, if we are short of a core.
+    pub(super) can_wait: bool,
 }
 
 pub(super) struct Links {
@@ -252,8 +249,8 @@ impl Links {
             }
             if let Some(contents) = peer.start(now, is_short, |room| owed(room, &name)) {
                 let (caution, bytes) = (peer.caution(now), contents.bytes(queue));
-                let crowd = contents.crowd(queue);
-                return Some(Push { peer: name, contents, caution, bytes, crowd });
+                let can_wait = contents.can_wait(queue);
+                return Some(Push { peer: name, contents, caution, bytes, can_wait });
             }
         }
     }

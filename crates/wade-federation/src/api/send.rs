@@ -17,7 +17,6 @@ use wade_limits::Address;
 use wade_protocol::digest::Landmark;
 use wade_resync::cross_check::digests::{Digests, Receipt};
 use wade_rooms::Error;
-use wade_tasks::{Crowd, give_way};
 
 use super::{gate::Denial, peer::PeerAt};
 
@@ -31,7 +30,7 @@ pub(crate) async fn send(
     request: send::Request,
 ) -> wade_http::Result<Json<Receipt>> {
     // A busy room has hundreds under way, and one that waits is followed by a fuller one.
-    give_way(Some(Crowd::Routine));
+    wade_tasks::give_way(true);
     check_counts(request.pdus.len(), request.edus.len())?;
     repair.note_transaction(&request.pdus, &peer.0).await;
     let report = take_events(&inbox, request.pdus, &peer.0, address).await;
