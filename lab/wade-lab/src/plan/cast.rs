@@ -52,7 +52,8 @@ impl Cast {
             let (subnet, host) = (number / HOSTS_PER_SUBNET, number % HOSTS_PER_SUBNET + 1);
             let ip = Ipv4Addr::new(127, block.0, subnet as u8, host as u8);
             let name = match scenario.servers.named {
-                true => format!("server{number}.lab{}.example", block.0).try_into()?,
+                // Each has a domain of its own, since a server counts all hosts of one as a single site.
+                true => format!("server{number}-lab{}.example", block.0).try_into()?,
                 false => format!("{ip}:{DIALLED_PORT}").try_into()?,
             };
             let Servers { founders, plain_founders, .. } = scenario.servers;
