@@ -14,6 +14,7 @@ mod links;
 mod load;
 mod machine;
 mod missed;
+mod order;
 mod outbox;
 mod pace;
 mod refused;
@@ -26,17 +27,17 @@ mod tests;
 mod withheld;
 
 use std::{
+    collections::HashMap,
     num::NonZero,
     sync::Arc,
     thread,
     time::{Duration, Instant},
 };
 
-use futures_util::{StreamExt, future::OptionFuture, stream::FuturesOrdered};
+use futures_util::future::OptionFuture;
 use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
 use tokio::{
     sync::{mpsc, oneshot},
-    task::JoinHandle,
     time,
 };
 use wade_edus::EduQueue;
@@ -52,6 +53,7 @@ use self::{
     link::Outcome,
     links::{Intervals, Push},
     machine::{Effect, Input, Machine},
+    order::Order,
     outbox::{DelegatedRange, News},
     sender::Sender,
     withheld::Certainty,
@@ -130,8 +132,7 @@ impl Delivery {
             sender,
             refusers,
             delegates: delegates.clone(),
-            consignments: FuturesOrdered::new(),
-            last_queued: None,
+            consignments: HashMap::new(),
             inputs: inputs.clone(),
             rooms,
             store,
@@ -216,13 +217,18 @@ struct Driver {
     /// Told of each peer for which something has been put aside.
     refusers: mpsc::UnboundedSender<OwnedServerName>,
     delegates: Delegates,
-    consignments: FuturesOrdered<JoinHandle<Input>>,
-    /// Ends when the latest consignment is on its way, which the next must not overtake.
-    last_queued: Option<oneshot::Receiver<()>>,
+    consignments: HashMap<OwnedRoomId, Consignments>,
     inputs: mpsc::Sender<Input>,
     rooms: Rooms,
     store: Store,
     transport: Transport,
+}
+
+/// A room's consignments set out in the order of its outbox, and are reported in that order.
+#[derive(Default)]
+struct Consignments {
+    starts: Order,
+    ends: Order,
 }
 
 impl Driver {
@@ -231,7 +237,6 @@ impl Driver {
             let alarm = self.machine.wake_at().map(|at| time::sleep_until(at.into()));
             tokio::select! {
                 Some(input) = incoming.recv() => self.machine.handle(Instant::now(), input),
-                Some(Ok(input)) = self.consignments.next() => self.machine.handle(Instant::now(), input),
                 Some(()) = OptionFuture::from(alarm) => {}
                 else => return,
             }
@@ -269,11 +274,11 @@ impl Driver {
                 });
             }
             Effect::Consign(room, consignment) => self.consign(room, consignment),
-            Effect::LetFollow(reply) => {
-                let (queued, earlier) = self.take_place();
+            Effect::LetFollow(room, reply) => {
+                let mut start = self.consignments.entry(room).or_default().starts.take_place();
                 spawn(async move {
-                    earlier.await;
-                    drop(queued);
+                    start.comes().await;
+                    drop(start);
                     reply.send(()).ok();
                 });
             }
@@ -296,11 +301,13 @@ impl Driver {
     fn consign(&mut self, id: OwnedRoomId, consignment: DelegatedRange) {
         let Some(room) = self.rooms.get(&id) else { return };
         let (sender, delegates) = (self.sender.clone(), self.delegates.clone());
-        let (queued, earlier) = self.take_place();
-        self.consignments.push_back(spawn(async move {
+        let Consignments { starts, ends } = self.consignments.entry(id.clone()).or_default();
+        let (mut start, mut end) = (starts.take_place(), ends.take_place());
+        let inputs = self.inputs.clone();
+        spawn(async move {
             let reserves = || delegates.reserves(&room);
             let stretch = sender.stretches.for_delegates(&room, &consignment, reserves).await;
-            earlier.await;
+            start.comes().await;
             let fates = match stretch {
                 Ok(stretch) if !stretch.events.is_empty() => {
                     Some(delegates.consign(&room, &stretch, &consignment).await)
@@ -308,16 +315,11 @@ impl Driver {
                 // The peers are then pushed to directly, which reports any failure.
                 Ok(_) | Err(_) => None,
             };
-            drop(queued);
+            drop(start);
             let fates = OptionFuture::from(fates).await.unwrap_or_default();
-            Input::Consigned(id, consignment, fates)
-        }));
-    }
-
-    /// A place behind the consignments so far. The next waits until the first is dropped.
-    fn take_place(&mut self) -> (oneshot::Sender<()>, OptionFuture<oneshot::Receiver<()>>) {
-        let (queued, latest) = oneshot::channel();
-        (queued, self.last_queued.replace(latest).into())
+            end.comes().await;
+            inputs.send(Input::Consigned(id, consignment, fates)).await.ok();
+        });
     }
 
     fn report(&self, work: impl Future<Output = Input> + Send + 'static) {

@@ -51,7 +51,7 @@ pub(super) enum Input {
     UplinkFull(Duration),
     /// Push a load that we have taken on as a delegate.
     Carry(Vec<(OwnedServerName, Share)>),
-    /// The oldest open consignment has ended, with a fate for each of its peers.
+    /// A room's oldest open consignment has ended, with a fate for each of its peers.
     Consigned(OwnedRoomId, DelegatedRange, Vec<Fate>),
     Inquired(Subject, Range<OutboxIndex>, Finding),
     /// Somebody's events are to follow a room's outbox, up to that place, on its way to the delegates.
@@ -72,8 +72,8 @@ pub(super) enum Effect {
     Save(OwnedRoomId, Cursors),
     /// Report with [`Input::Consigned`].
     Consign(OwnedRoomId, DelegatedRange),
-    /// Answer an [`Input::Follow`], once the consignments so far are on their way.
-    LetFollow(oneshot::Sender<()>),
+    /// Answer an [`Input::Follow`], once the room's consignments so far are on their way.
+    LetFollow(OwnedRoomId, oneshot::Sender<()>),
     /// Ask a peer whether it has a stretch, and report with [`Input::Inquired`].
     Inquire(Subject, Range<OutboxIndex>),
     /// A delegate has reported deliveries that it did not make.
@@ -240,7 +240,7 @@ impl Machine {
         }
         let may_follow = |(end, _): &mut (_, _)| !room.is_consigning && *end <= room.outbox.end();
         let followers = room.followers.extract_if(.., may_follow);
-        self.effects.extend(followers.map(|(_, reply)| Effect::LetFollow(reply)));
+        self.effects.extend(followers.map(|(_, reply)| Effect::LetFollow(id.clone(), reply)));
         if let Some(wait) = room.fallback.start_waiting(&room.outbox, &self.links) {
             self.chores.insert((now + wait, Chore::CheckEntries, id.clone()));
         }

@@ -2,7 +2,8 @@
 //! as large, and the plain peers are puppets, which never ask for anything and take no part in
 //! repair.
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select_all};
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 use wade_graph::Verified;
 use wade_protocol::delegation::{Delegation, Request, Task};
@@ -202,6 +203,41 @@ async fn a_delegate_that_stalls_costs_no_event() {
     scene.delegate.gate.falsify(DELEGATIONS, |answer| answer["reports"] = json!([]));
     scene.nothing_is_lost().await;
     scene.hub.server.logs("a delegate did not report").await;
+}
+
+/// The delegate says that it is still at work, for which a witness is given most of a minute.
+#[tokio::test]
+async fn a_delegate_that_is_slow_in_one_room_holds_up_nothing_in_another() {
+    let scene = Scene::with(Repair::Off).await;
+    let Scene { hub, delegate, crowd, .. } = &scene;
+    let other =
+        hub.user.create_room(json!({ "preset": "public_chat", "room_version": "12" })).await;
+    delegate.user.join(&other, hub.name()).await;
+    promote(&hub.user, &other, &delegate.user.id).await;
+    // So few that a delegate which reaches none of them has not failed. Its report leaves them to the hub.
+    let few = &crowd[..7];
+    for puppet in few {
+        puppet.join(&other, hub.name()).await;
+        converge(&delegate.user, &hub.user, &other).await;
+    }
+    scene.nothing_is_lost().await;
+    crowd.iter().for_each(|puppet| puppet.shut_out(delegate.name()));
+    let tickets = Mutex::new(Vec::new());
+    delegate.gate.falsify(&format!("{DELEGATIONS}/{}", scene.room), move |answer| {
+        let reports = answer["reports"].as_array_mut().unwrap();
+        let mut tickets = tickets.lock();
+        tickets.extend(reports.drain(..).map(|mut report| report["ticket"].take()));
+        tickets.extend(answer["under_way"].as_array().into_iter().flatten().cloned());
+        answer["under_way"] = json!(*tickets);
+    });
+
+    hub.user.say(&scene.room, "Held up").await;
+    let some_hear = crowd.iter().map(|puppet| Box::pin(puppet.hears(saying("Held up"))));
+    select_all(some_hear).await;
+    hub.user.say(&other, "Elsewhere").await;
+    join_all(few.iter().map(|puppet| puppet.hears(saying("Elsewhere")))).await;
+
+    assert!(crowd.iter().any(|puppet| puppet.pushers_of(saying("Held up")).is_empty()));
 }
 
 #[tokio::test]

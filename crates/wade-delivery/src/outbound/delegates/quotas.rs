@@ -6,10 +6,12 @@ use std::{
 };
 
 use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
-use tokio::sync::oneshot;
 use wade_protocol::delegation::Report;
 
-use crate::outbound::load::LONGEST;
+use crate::outbound::{
+    load::LONGEST,
+    order::{Order, Place},
+};
 
 /// 40 Mbit/s for everybody, which leaves most of a small server's uplink. One server gets half.
 const BYTES_PER_SECOND: f64 = 5e6;
@@ -32,21 +34,8 @@ struct Account {
     /// By their tickets, with when each began.
     under_way: Vec<(Instant, OwnedRoomId, u32)>,
     reports: Vec<(Instant, OwnedRoomId, Report)>,
-    latest: Option<oneshot::Receiver<()>>,
-}
-
-/// One server's delegations are queued in its order. Dropping a turn lets the next come.
-pub(super) struct QueuePlace {
-    earlier: Option<oneshot::Receiver<()>>,
-    _ends: oneshot::Sender<()>,
-}
-
-impl QueuePlace {
-    pub(super) async fn comes(&mut self) {
-        if let Some(earlier) = self.earlier.take() {
-            earlier.await.ok();
-        }
-    }
+    /// Its delegations are queued in the order in which they came.
+    order: Order,
 }
 
 impl Quotas {
@@ -60,7 +49,7 @@ impl Quotas {
         now: Instant,
         origin: &ServerName,
         costs: impl ExactSizeIterator<Item = usize>,
-    ) -> Option<Vec<QueuePlace>> {
+    ) -> Option<Vec<Place>> {
         self.sweep(now);
         let count = costs.len();
         let time = Duration::from_secs_f64(costs.sum::<usize>() as f64 / BYTES_PER_SECOND);
@@ -71,11 +60,7 @@ impl Quotas {
             return None;
         }
         account.paid_until = by_it;
-        let turn = |_| {
-            let (_ends, latest) = oneshot::channel();
-            QueuePlace { earlier: account.latest.replace(latest), _ends }
-        };
-        let turns = (0..count).map(turn).collect();
+        let turns = (0..count).map(|_| account.order.take_place()).collect();
         self.paid_until = by_all;
         Some(turns)
     }
@@ -113,8 +98,8 @@ impl Quotas {
     }
 
     fn account(&mut self, now: Instant, origin: &ServerName) -> &mut Account {
-        let (under_way, reports, latest) = Default::default();
-        let new = Account { paid_until: now, distrusted_until: now, under_way, reports, latest };
+        let (under_way, reports, order) = Default::default();
+        let new = Account { paid_until: now, distrusted_until: now, under_way, reports, order };
         self.accounts.entry(origin.to_owned()).or_insert(new)
     }
 

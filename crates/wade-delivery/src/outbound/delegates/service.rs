@@ -24,11 +24,14 @@ use wade_tasks::{joined, spawn, spawn_worker};
 use super::{
     ATTEMPTS, Delegates, Fate, fit_to_carry,
     job::{Job, Role},
-    quotas::{DISTRUST, QueuePlace, Quotas},
+    quotas::{DISTRUST, Quotas},
 };
 use crate::{
     inbound::Inbox,
-    outbound::load::{Payload, TIMEOUT},
+    outbound::{
+        load::{Payload, TIMEOUT},
+        order::Place,
+    },
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -87,7 +90,7 @@ impl DelegateService {
         time::timeout(TIMEOUT, added).await.ok();
     }
 
-    async fn work(self, room: Room, origin: OwnedServerName, job: Job, mut turn: QueuePlace) {
+    async fn work(self, room: Room, origin: OwnedServerName, job: Job, mut turn: Place) {
         let Job { ticket, role, sender, payload, mut peers } = job;
         if sender != self.delegates.us && !room.status().destinations.contains(&sender) {
             self.delegates.room_delegates(&room, |room_delegates| {
