@@ -160,7 +160,7 @@ impl Delegates {
             if sender != self.us && run.iter().any(|it| it.membership() == Some(Membership::Join)) {
                 let share = peers.len() / (witnesses.len() + 1);
                 self.room_delegates(room, |room_delegates| {
-                    room_delegates.assignment.make_way_for(Instant::now(), sender, share)
+                    room_delegates.assignment.make_way_for(Instant::now(), &self.us, sender, share)
                 });
                 drop(self.follow_join_of(room, sender));
             }

@@ -25,7 +25,6 @@ pub(super) const GROUPS: usize = 64;
 
 /// With more delegates than groups, senders are spread over this many of each group's best.
 const MAX_LANES: usize = 8;
-const DETOURS: usize = 15;
 
 /// A peer takes one transaction at a time from each delegate, and holds it while it fetches a
 /// stranger's key. So strangers that come this close together take detours, by other delegates.
@@ -62,10 +61,11 @@ pub(super) struct Candidates {
 pub(super) enum Lane {
     /// With the hash of the events' server.
     Usual(u64),
-    /// With a place in the ranking.
+    /// With a number, by which it goes round the places of the ranking that follow the first.
     Detour(usize),
     /// A detour among the reserves too, which spares us and one other resident. To spare more would
-    /// let a member have every witness passed over, by joining through each.
+    /// let a member have every witness passed over, by joining through each. One of the two has the even
+    /// places, and the other the odd ones.
     Overflow(usize, Option<OwnedServerName>),
 }
 
@@ -155,7 +155,13 @@ impl Assignment {
 
     /// Chooses a lane for a server whose key the peers are likely to lack. Each witness would have a
     /// `share` of so many peers.
-    pub(super) fn make_way_for(&mut self, now: Instant, stranger: &ServerName, share: usize) {
+    pub(super) fn make_way_for(
+        &mut self,
+        now: Instant,
+        us: &ServerName,
+        stranger: &ServerName,
+        share: usize,
+    ) {
         self.forget_strangers(now);
         if self.strangers.contains_key(stranger) {
             return;
@@ -165,11 +171,14 @@ impl Assignment {
         let overflows = share > LIGHT_SHARE && self.sites.values().any(is_recent);
         self.sites.entry(Site::of(stranger)).or_insert(now);
         let (resident, its_last) = self.other_resident.clone().unzip();
-        let mut lane = Lane::Detour(0);
+        let mut lane = Lane::Usual(0);
         if self.strangers.values().map(|(came, _)| came).chain(&its_last).any(is_recent) {
-            // Residents start from different places, so that they seldom meet.
-            let last = self.last_detour.unwrap_or(hash(stranger) as usize % DETOURS);
-            let place = 1 + *self.last_detour.insert((last + 1) % DETOURS);
+            // Each clump begins at the same place, where connections may still be open.
+            let mut place = self.last_detour.map_or(hash(us) as usize % GROUPS, |last| last + 1);
+            if let Some(other) = resident.as_ref().filter(|_| overflows) {
+                place += (place + usize::from(**other < *us)) % 2;
+            }
+            self.last_detour = Some(place);
             lane = if overflows { Lane::Overflow(place, resident) } else { Lane::Detour(place) };
         }
         self.strangers.insert(stranger.to_owned(), (now, lane));
@@ -182,6 +191,7 @@ impl Assignment {
 
     fn forget_strangers(&mut self, now: Instant) {
         self.strangers.retain(|_, (came, _)| now < *came + DETOUR_LASTS);
+        self.last_detour.take_if(|_| self.strangers.is_empty());
         self.sites.retain(|_, came| now < *came + SITE_COUNTS_EVERY);
         self.other_resident.take_if(|(_, came)| now >= *came + DETOUR_LASTS);
     }
@@ -217,9 +227,12 @@ impl Assignment {
                 delegates = rest;
             }
         }
+        let count = delegates.len();
         let rank = match *lane {
-            Lane::Usual(sender) => sender as usize % (delegates.len() / GROUPS).clamp(1, MAX_LANES),
-            Lane::Detour(place) | Lane::Overflow(place, _) => place % delegates.len(),
+            Lane::Usual(sender) => sender as usize % (count / GROUPS).clamp(1, MAX_LANES),
+            Lane::Detour(place) => (1 + place % (count - 1).max(1)) % count,
+            Lane::Overflow(place, None) => place % count,
+            Lane::Overflow(place, Some(_)) => place % (count - count % 2).max(1),
         };
         for (place, peer) in peers.iter().enumerate() {
             let group = hash(peer) as usize % GROUPS;

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use ruma::OwnedServerName;
+use ruma::{OwnedServerName, ServerName, server_name};
 use wade_rooms::{Destinations, OutboxIndex};
 use wade_store::rooms::Span;
 
@@ -20,6 +20,10 @@ use super::{
 
 fn names(kind: &str, count: usize) -> Vec<OwnedServerName> {
     (0..count).map(|number| format!("{kind}{number}").try_into().unwrap()).collect()
+}
+
+fn us() -> &'static ServerName {
+    server_name!("wade0")
 }
 
 /// Each peer's delegate, as the first of `wade` sees it.
@@ -61,7 +65,7 @@ fn among_a_thousand_an_origin_uses_few_delegates_and_a_delegate_serves_few_peers
 fn strangers_in_a_clump_go_by_different_delegates_and_each_keeps_to_its_own() {
     let (mut assignment, now, strangers) =
         (Assignment::default(), Instant::now(), names("new", 10));
-    strangers.iter().for_each(|stranger| assignment.make_way_for(now, stranger, 1));
+    strangers.iter().for_each(|stranger| assignment.make_way_for(now, us(), stranger, 1));
     let lanes =
         |now| Vec::from_iter(strangers.iter().map(|stranger| assignment.lane(now, stranger)));
     assert_eq!(lanes(now), lanes(now + Duration::from_secs(2)));
@@ -86,13 +90,35 @@ fn reserves_carry_only_for_a_stranger_that_closely_follows_another_of_ours_into_
     let (mut assignment, now, new) = (Assignment::default(), Instant::now(), names("new", 5));
     let later = now + Duration::from_secs(1);
     assignment.saw_a_stranger(now, &names("wade", 2)[1]);
-    assignment.make_way_for(now, &new[0], 3 * LIGHT_SHARE);
-    assignment.make_way_for(now, &new[1], LIGHT_SHARE);
-    assignment.make_way_for(now, &new[2], 3 * LIGHT_SHARE);
-    assignment.make_way_for(later, &new[3], 3 * LIGHT_SHARE);
+    assignment.make_way_for(now, us(), &new[0], 3 * LIGHT_SHARE);
+    assignment.make_way_for(now, us(), &new[1], LIGHT_SHARE);
+    assignment.make_way_for(now, us(), &new[2], 3 * LIGHT_SHARE);
+    assignment.make_way_for(later, us(), &new[3], 3 * LIGHT_SHARE);
 
     let overflows = new.iter().map(|sender| loads(&assignment, later, sender)[6..] != [0; 14]);
     assert_eq!(Vec::from_iter(overflows), [false, false, true, false, false]);
+}
+
+#[test]
+fn two_residents_never_give_a_peer_the_same_delegate_for_the_overflow_of_one_clump() {
+    for (count, pair) in [20, 21].into_iter().flat_map(|count| (0..10).map(move |n| (count, n))) {
+        let (mut wade, peer, now) = (names("wade", count), names("plain", 1), Instant::now());
+        wade.rotate_left(pair);
+        let mut delegates = HashSet::new();
+        for (us, other) in [(&wade[0], &wade[1]), (&wade[1], &wade[0])] {
+            let witnesses = wade[..6].iter().filter(|&it| it != us).cloned().collect();
+            let others = Candidates { witnesses, reserves: wade[6..].into() };
+            let (mut assignment, new) = (Assignment::default(), names(&format!("{us}-new"), 10));
+            assignment.saw_a_stranger(now, other);
+            new.iter().for_each(|it| assignment.make_way_for(now, us, it, 3 * LIGHT_SHARE));
+            for stranger in &new[1..] {
+                let lane = assignment.lane(now, stranger);
+                let mut shares = assignment.share(now, us, &others, &lane, &peer).into_iter();
+                delegates.extend(shares.find(|(_, it)| !it.is_empty()).map(|(by, _)| by.clone()));
+            }
+        }
+        assert_eq!(delegates.len(), 18);
+    }
 }
 
 #[test]
@@ -101,7 +127,7 @@ fn the_names_of_one_site_cause_overflow_for_a_second_only() {
     let overflows = (0..100).filter(|&port| {
         let now = start + port * Duration::from_millis(400);
         let stranger = OwnedServerName::try_from(format!("evil.org:{port}")).unwrap();
-        assignment.make_way_for(now, &stranger, 3 * LIGHT_SHARE);
+        assignment.make_way_for(now, us(), &stranger, 3 * LIGHT_SHARE);
         matches!(assignment.lane(now, &stranger), Lane::Overflow(..))
     });
     assert_eq!(Vec::from_iter(overflows), [1, 2]);
@@ -112,7 +138,7 @@ fn overflow_spares_the_residents_and_a_strangers_message_goes_the_way_of_its_joi
     let (mut assignment, now, new) = (Assignment::default(), Instant::now(), names("new", 2));
     let wade = names("wade", 3);
     assignment.saw_a_stranger(now, &wade[1]);
-    new.iter().for_each(|stranger| assignment.make_way_for(now, stranger, 3 * LIGHT_SHARE));
+    new.iter().for_each(|stranger| assignment.make_way_for(now, us(), stranger, 3 * LIGHT_SHARE));
     let of_the_join = loads(&assignment, now, &new[1]);
     assignment.saw_a_stranger(now, &wade[2]);
 
