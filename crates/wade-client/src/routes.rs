@@ -316,8 +316,9 @@ fn rooms(routes: Api) -> Api {
             "/_matrix/client/v3/rooms/{room_id}/messages",
             rooms::history::messages,
         )
-        .serve_with_raw(rooms::members::join)
-        .serve_with_raw(rooms::members::join_by_id)
+        .promptly(|routes| {
+            routes.serve_with_raw(rooms::members::join).serve_with_raw(rooms::members::join_by_id)
+        })
         .serve(rooms::members::knock)
         .serve(rooms::members::leave)
         .serve(rooms::members::forget)

@@ -45,7 +45,7 @@ use wade_net::Transport;
 use wade_resync::cross_check::digests::Digests;
 use wade_rooms::{OutboxIndex, Rooms, Status};
 use wade_store::{Batch, Store};
-use wade_tasks::{may_give_way, spawn, spawn_service};
+use wade_tasks::{may_give_way, spawn, spawn_prompt_worker, spawn_service};
 
 use self::{
     backlogs::Backlogs,
@@ -276,7 +276,7 @@ impl Driver {
             Effect::Consign(room, consignment) => self.consign(room, consignment),
             Effect::LetFollow(room, reply) => {
                 let mut start = self.consignments.entry(room).or_default().starts.take_place();
-                spawn(async move {
+                spawn_prompt_worker("following a join", async move {
                     start.comes().await;
                     drop(start);
                     reply.send(()).ok();
@@ -304,7 +304,7 @@ impl Driver {
         let Consignments { starts, ends } = self.consignments.entry(id.clone()).or_default();
         let (mut start, mut end) = (starts.take_place(), ends.take_place());
         let inputs = self.inputs.clone();
-        spawn(async move {
+        spawn_prompt_worker("consignment", async move {
             let reserves = || delegates.reserves(&room);
             let stretch = sender.stretches.for_delegates(&room, &consignment, reserves).await;
             start.comes().await;

@@ -150,7 +150,7 @@ impl Api {
             .with_body_limit(sizes::EVENT_REQUEST, |routes| {
                 routes
                     .serve(invite::invite)
-                    .serve_with_raw(membership::send_join)
+                    .promptly(|routes| routes.serve_with_raw(membership::send_join))
                     .serve_raw(Method::PUT, SEND_JOIN_V1, membership::send_join_v1)
                     .serve(membership::send_leave)
                     .serve_raw(Method::PUT, SEND_LEAVE_V1, membership::send_leave_v1)
@@ -175,7 +175,7 @@ impl Api {
             .serve(events::event)
             .serve(events::missing_events)
             .serve(events::backfill)
-            .serve(membership::make_join)
+            .promptly(|routes| routes.serve(membership::make_join))
             .serve(membership::make_leave)
             .serve(membership::make_knock)
             .serve(query::directory)
@@ -185,7 +185,9 @@ impl Api {
             .serve(state::event_auth);
         match extension_mode {
             ExtensionMode::Extended => routes
-                .with_body_limit(sizes::DELEGATIONS, |routes| routes.serve(delegation::carry))
+                .with_body_limit(sizes::DELEGATIONS, |routes| {
+                    routes.promptly(|routes| routes.serve(delegation::carry))
+                })
                 .serve(heads::heads)
                 .serve(heads::head_digests)
                 .serve(heads::missed)
@@ -193,7 +195,7 @@ impl Api {
                 .serve(state::states)
                 .serve(chunk::chunk)
                 .serve(feed::feed)
-                .serve(primers::primer)
+                .promptly(|routes| routes.serve(primers::primer))
                 .serve(servers::servers)
                 .serve(member::member)
                 .serve(auth_events::auth_events)

@@ -14,6 +14,7 @@ use http::{Method, StatusCode};
 use ruma::api::{IncomingRequest, error::ErrorCode, path_builder::PathBuilder};
 use tracing::Instrument;
 use wade_limits::Payer;
+use wade_tasks::promptly;
 
 use crate::{
     Caller, Connection, Connections, Fields, Incoming, MatrixError, Reply, Result, Satisfies,
@@ -45,6 +46,7 @@ type Overflow<S> =
 pub struct Routes<S> {
     state: Arc<S>,
     body_limit: Option<usize>,
+    is_prompt: bool,
     amend: Option<fn(&mut Fields)>,
     overflow: Option<Overflow<S>>,
     router: Router,
@@ -56,6 +58,7 @@ impl<S: Send + Sync + 'static> Routes<S> {
         Self {
             state: Arc::new(state),
             body_limit: None,
+            is_prompt: false,
             amend: None,
             overflow: None,
             router: Router::new(),
@@ -67,6 +70,11 @@ impl<S: Send + Sync + 'static> Routes<S> {
     /// as much as its [caller's limit](Caller::BODY_LIMIT), which is small.
     pub fn with_body_limit(self, limit: usize, add: impl FnOnce(Self) -> Self) -> Self {
         Self { body_limit: self.body_limit, ..add(Self { body_limit: Some(limit), ..self }) }
+    }
+
+    /// The routes that `add` adds are handled [promptly]. That is for the steps of a join.
+    pub fn promptly(self, add: impl FnOnce(Self) -> Self) -> Self {
+        Self { is_prompt: self.is_prompt, ..add(Self { is_prompt: true, ..self }) }
     }
 
     /// The routes that `add` adds leave to `overflow` the requests that are too long for them.
@@ -203,6 +211,7 @@ impl<S: Send + Sync + 'static> Routes<S> {
             });
             Box::pin(run_if_admitted(admission, paying, is_safe))
         });
+        let endpoint = if self.is_prompt { on_the_prompt_thread(endpoint) } else { endpoint };
         let route = Route { method, path, body_limit };
         self.router = mount(self.router, &route, &endpoint);
         self.table.push(route);
@@ -235,6 +244,10 @@ fn if_parsed<A>(
     handling: Result<impl Future<Output = Result<A>>>,
 ) -> impl Future<Output = Result<A>> {
     handling.map_or_else(|error| Either::Right(async { Err(error) }), Either::Left)
+}
+
+fn on_the_prompt_thread(endpoint: Endpoint) -> Endpoint {
+    Arc::new(move |connection, head, body| Box::pin(promptly(endpoint(connection, head, body))))
 }
 
 fn unrecognized(status: StatusCode) -> MatrixError {

@@ -31,7 +31,9 @@ use tokio::{
 };
 use tokio_rustls::TlsConnector;
 use url::{Position, Url};
-use wade_tasks::{Side, is_giving_way, may_give_way, shake_hands, spawn_worker};
+use wade_tasks::{
+    Side, is_giving_way, is_prompt, may_give_way, shake_hands, spawn_prompt_worker, spawn_worker,
+};
 
 use crate::{
     Error, HANDSHAKE_BYTES, Network, Settings, SetupError, Stream, Uplink,
@@ -242,7 +244,8 @@ impl Connection {
                 unwanted.stream.shutdown().await.ok();
             }
         };
-        spawn_worker("outgoing connection", may_give_way(is_giving_way(), drive));
+        let start = if is_prompt() { spawn_prompt_worker } else { spawn_worker };
+        start("outgoing connection", may_give_way(is_giving_way(), drive));
         Ok(Self { sender, authority, is_reusable: true, socket })
     }
 

@@ -16,6 +16,7 @@ mod backoff;
 mod blocking;
 mod giving_way;
 mod handshakes;
+mod prompt;
 mod spawn;
 mod turns;
 
@@ -24,6 +25,10 @@ pub use self::{
     blocking::{blocking, keep_threads, start_blocking},
     giving_way::{Queue, give_way, is_giving_way, may_give_way},
     handshakes::{Side, shake_hands},
-    spawn::{Unfinished, failed_service, joined, spawn, spawn_service, spawn_worker},
+    prompt::{is_prompt, start_prompt_thread},
+    spawn::{
+        Unfinished, failed_service, joined, promptly, spawn, spawn_prompt_worker, spawn_service,
+        spawn_worker,
+    },
     turns::Turns,
 };

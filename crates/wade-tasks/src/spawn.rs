@@ -9,7 +9,10 @@ use tokio::{
     sync::SetOnce,
     task::{JoinError, JoinHandle},
 };
+use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
+
+use crate::prompt::{is_prompt, start_task};
 
 pub(crate) type Boxed<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 
@@ -17,8 +20,19 @@ static FAILED_SERVICE: SetOnce<&'static str> = SetOnce::const_new();
 
 /// Runs a piece of the caller's work beside it. The work goes on if the caller is dropped.
 pub fn spawn<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
-    let work: Boxed<T> = Box::pin(work);
-    tokio::spawn(work.in_current_span())
+    start_piece(is_prompt(), Box::pin(work))
+}
+
+/// Runs `work` on the [prompt thread](crate::start_prompt_thread) from this call on, with all that it [spawns](spawn).
+/// It ends if the result is dropped.
+pub fn promptly<T: Send + 'static>(
+    work: impl Future<Output = T> + Send + 'static,
+) -> impl Future<Output = T> {
+    joined(AbortOnDropHandle::new(start_piece(true, Box::pin(work))))
+}
+
+fn start_piece<T: Send + 'static>(is_prompt: bool, work: Boxed<T>) -> JoinHandle<T> {
+    start_task(is_prompt, Box::pin(work.in_current_span()))
 }
 
 /// Starts work that has a life of its own. The metric `wade_tasks` counts such tasks by name.
@@ -27,6 +41,14 @@ pub fn spawn_worker<T: Send + 'static>(
     work: impl Future<Output = T> + Send + 'static,
 ) -> JoinHandle<T> {
     start(name, Kind::Worker, Box::pin(work))
+}
+
+/// A [worker](spawn_worker) on the [prompt thread](crate::start_prompt_thread).
+pub fn spawn_prompt_worker<T: Send + 'static>(
+    name: &'static str,
+    work: impl Future<Output = T> + Send + 'static,
+) -> JoinHandle<T> {
+    start(name, Kind::PromptWorker, Box::pin(work))
 }
 
 /// Starts work without which the server cannot keep its promises.
@@ -75,16 +97,19 @@ pub async fn joined<T>(task: impl Future<Output = Result<T, impl Into<Unfinished
 #[derive(PartialEq, Eq)]
 enum Kind {
     Worker,
+    PromptWorker,
     Service,
 }
 
 fn start<T: Send + 'static>(name: &'static str, kind: Kind, work: Boxed<T>) -> JoinHandle<T> {
+    let is_prompt = kind == Kind::PromptWorker;
     let counted = async move {
         metrics::gauge!("wade_tasks", "name" => name).increment(1);
         let _running = Running { name, kind };
         work.await
     };
-    tokio::spawn(counted.instrument(tracing::info_span!(parent: None, "task", name)))
+    let span = tracing::info_span!(parent: None, "task", name);
+    start_task(is_prompt, Box::pin(counted.instrument(span)))
 }
 
 /// Notices when and how a task ends.

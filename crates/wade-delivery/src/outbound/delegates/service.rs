@@ -19,7 +19,7 @@ use wade_http::MatrixError;
 use wade_keys::{Route, Witnesses};
 use wade_protocol::delegation::{Report, Response};
 use wade_rooms::{LogIndex, Room, Status, View};
-use wade_tasks::{joined, spawn, spawn_worker};
+use wade_tasks::{joined, spawn, spawn_prompt_worker};
 
 use super::{
     ATTEMPTS, Delegates, Fate, fit_to_carry,
@@ -73,7 +73,7 @@ impl DelegateService {
         for (job, turn) in jobs.into_iter().zip(turns.ok_or(MatrixError::limit_exceeded(DISTRUST))?)
         {
             quotas.begin(Instant::now(), origin, room.id(), job.ticket);
-            spawn_worker(
+            spawn_prompt_worker(
                 "delivery as a delegate",
                 self.clone().work(room.clone(), origin.clone(), job, turn),
             );

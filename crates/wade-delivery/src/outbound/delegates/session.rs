@@ -16,7 +16,7 @@ use tokio::{
 use wade_graph::Trust;
 use wade_net::{Limits, Transport};
 use wade_protocol::delegation::{Delegation, MAX_DELEGATIONS, Report, Request, Response, Task};
-use wade_tasks::spawn_worker;
+use wade_tasks::spawn_prompt_worker;
 
 use crate::outbound::load::{LONGEST, Payload, TIMEOUT};
 
@@ -43,7 +43,7 @@ struct Open {
 impl Line {
     pub(super) fn open(transport: Transport, room: &RoomId, delegate: &ServerName) -> Self {
         let (line, waiting) = mpsc::channel(MAX_WAITING);
-        spawn_worker(
+        spawn_prompt_worker(
             "delegation",
             converse(transport, room.to_owned(), delegate.to_owned(), waiting),
         );
