@@ -14,6 +14,7 @@ use http::{Method, StatusCode};
 use ruma::api::{IncomingRequest, error::ErrorCode, path_builder::PathBuilder};
 use tracing::Instrument;
 use wade_limits::Payer;
+use wade_tasks::Priority;
 
 use crate::{
     Caller, Connection, Connections, Fields, Incoming, MatrixError, Reply, Result, Satisfies,
@@ -244,12 +245,14 @@ fn unrecognized(status: StatusCode) -> MatrixError {
 fn mount(router: Router, route: &Route, endpoint: &Endpoint) -> Router {
     let filter = MethodFilter::try_from(route.method.clone()).expect("Matrix uses common methods");
     let (path, endpoint) = (route.path, Arc::clone(endpoint));
+    let priority =
+        if path.starts_with("/_matrix/client/") { Priority::User } else { Priority::Common };
     let handler = move |request: Request| async move {
         let (method, started) = (request.method().clone(), Instant::now());
         let arity = path.matches('{').count();
         let span = tracing::info_span!("request", %method, route = path);
         let mut response =
-            dispatch(endpoint, request, arity).instrument(span).await.into_response();
+            priority.run(dispatch(endpoint, request, arity)).instrument(span).await.into_response();
         let served = Served { method, path, status: response.status(), took: started.elapsed() };
         served.report();
         response.extensions_mut().insert(served);

@@ -45,9 +45,9 @@ const MAX_INLINE_BYTES: usize = 8192;
 /// More threads than this would only wait for the room's writer.
 const MAX_THREADS: usize = 8;
 
-/// By then the user who joined has spoken. Partial state costs more the longer it lasts
-/// (journal/a-newcomer-short-of-cpu.md).
-const RESYNC_YIELDS_FOR: Duration = Duration::from_secs(5);
+/// Live events that fall behind cost more, so the resync gains nothing by competing with them. A server that they
+/// keep busy for longer must still reach full state (journal/users-go-first.md).
+const RESYNC_YIELDS_FOR: Duration = Duration::from_mins(1);
 
 /// Why a well-formed event was not let in.
 #[derive(Debug, thiserror::Error)]

@@ -29,7 +29,12 @@ use wade_store::{
 };
 
 use crate::{
-    Error, Result, ancestry::known::KnownAncestors, latest_rows::LatestRows, tuning::Tuning,
+    Error, Result,
+    ancestry::known::KnownAncestors,
+    latest_rows::LatestRows,
+    state_settings::{LevelsKey, Moderators},
+    tuning::Tuning,
+    unmeasured::Unmeasured,
 };
 
 const EVENT_BYTES: u64 = 12 << 20;
@@ -45,6 +50,8 @@ const SHARDS: usize = 4;
 const RESOLUTIONS_AT_ONCE: usize = 2;
 /// Enough for all the ACLs that may wait in a room, and 500 servers.
 const ACL_VERDICTS: usize = 16_384;
+/// Enough for the rooms that are busy at one time. The longest has some thousands of names.
+const LISTS_OF_MODERATORS: usize = 32;
 /// Enough for the rooms of a whole community that is joined at once.
 const NEWLY_JOINED_ROOMS: usize = 64;
 
@@ -54,6 +61,7 @@ pub(crate) struct Caches {
     nodes: Cache<(RoomNumber, NodeId), Arc<Node>, BySize>,
     /// By the ACL, the length of its content, which a redaction changes, and the server.
     acl_verdicts: Cache<(EventHash, usize, OwnedServerName), bool>,
+    pub(crate) moderators: Cache<LevelsKey, Moderators>,
     /// The ancestors of our own events, in rooms whose state is still in doubt.
     own_ancestors: Cache<RoomNumber, Arc<Mutex<KnownAncestors>>>,
     purpose: Purpose,
@@ -70,6 +78,7 @@ pub(crate) struct Caches {
     /// Those that may fetch no more state and history.
     pub(crate) without_space: RwLock<BTreeSet<RoomNumber>>,
     pub(crate) disk_shares: disk::Shares,
+    pub(crate) unmeasured: Unmeasured,
     /// See [`crate::Rooms::keep_out`].
     pub(crate) blocklist: std::sync::OnceLock<wade_blocklist::Blocklist>,
     /// See [`crate::Rooms::wait_for_backlogs`].
@@ -100,6 +109,7 @@ impl Default for Caches {
             events: cache(EVENT_BYTES),
             nodes: cache(NODE_BYTES),
             acl_verdicts: Cache::new(ACL_VERDICTS),
+            moderators: Cache::new(LISTS_OF_MODERATORS),
             own_ancestors: Cache::new(NEWLY_JOINED_ROOMS),
             purpose: Purpose::Serving,
             blocklist: Default::default(),
@@ -112,6 +122,7 @@ impl Default for Caches {
             over_share: RwLock::default(),
             without_space: RwLock::default(),
             disk_shares: disk::Shares::default(),
+            unmeasured: Unmeasured::default(),
             trusts_witnesses: false.into(),
         }
     }

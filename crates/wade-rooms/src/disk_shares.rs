@@ -68,6 +68,7 @@ impl Room {
     pub fn check_disk(&self, origin: &OwnedServerName, bytes: usize) -> Result<()> {
         let cache = self.cache();
         match cache.caches.over_share.read().get(&cache.number) {
+            _ if cache.caches.unmeasured.is_too_much() => Err(Error::Busy),
             None => Ok(()),
             Some((Growth::Stopped, _)) => Err(Error::Busy),
             Some((_, rate)) => rate.check_up_to_a_share(origin, bytes).or(Err(Error::Busy)),
@@ -75,6 +76,7 @@ impl Room {
     }
 
     pub fn charge_disk(&self, origin: &OwnedServerName, bytes: usize) {
+        self.cache().caches.unmeasured.add(bytes);
         if let Some((_, rate)) = self.cache().caches.over_share.read().get(&self.cache().number) {
             rate.charge(origin, bytes);
         }

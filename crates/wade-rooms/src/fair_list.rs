@@ -1,7 +1,8 @@
 //! A bounded list of events in which no server can push out another's.
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
+use quick_cache::DefaultHashBuilder;
 use ruma::ServerName;
 use serde::{Deserialize, Serialize};
 use wade_graph::EventHash;
@@ -59,7 +60,9 @@ impl<const SHARE: usize> FairList<SHARE> {
             let oldest = own.next().filter(|_| own.count() >= SHARE)?;
             return Some(entries.remove(oldest));
         }
-        let mut counts = std::collections::HashMap::<&str, usize>::new();
+        // A room that is behind comes here for most events.
+        let mut counts: HashMap<&str, usize, _> =
+            HashMap::with_capacity_and_hasher(entries.len(), DefaultHashBuilder::default());
         entries.iter().for_each(|(_, server)| *counts.entry(server).or_default() += 1);
         let most = *counts.values().max()?;
         let oldest = entries.iter().position(|(_, server)| counts[&**server] == most)?;

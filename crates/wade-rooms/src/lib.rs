@@ -80,9 +80,11 @@ mod tests;
 #[path = "tests/fuzzing.rs"]
 mod tests;
 mod tuning;
+mod unmeasured;
 mod unproven;
 mod unused_nodes;
 mod view;
+mod waiting_sends;
 mod who_reads;
 mod writer;
 

@@ -22,7 +22,6 @@ use parking_lot::Mutex;
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedUserId, RoomId};
 use tokio::sync::watch;
 use wade_graph::{FullState, RoomVersion};
-use wade_limits::{Claims, users};
 use wade_store::{StreamPosition, rooms::RoomNumber};
 use wade_tasks::Turns;
 
@@ -40,6 +39,7 @@ use crate::{
     in_flight::InFlight,
     notifier::Notifier,
     send_gate::SendGate,
+    waiting_sends::WaitingSends,
     writer::{Queue, Writer},
 };
 
@@ -51,7 +51,7 @@ pub struct Room {
     status: watch::Receiver<Status>,
     send_gate: watch::Sender<SendGate>,
     in_flight: Arc<InFlight>,
-    waiting_sends: Claims<OwnedUserId>,
+    waiting_sends: Arc<WaitingSends>,
     policy_client: SharedPolicyClient,
     /// Keeps a user from building an event while their last one waits for the policy server's
     /// signature. Otherwise the second would not descend from the first.
@@ -80,7 +80,7 @@ impl Room {
             writer,
             status,
             in_flight: Arc::default(),
-            waiting_sends: Claims::new(users::WAITING_SENDS),
+            waiting_sends: Arc::default(),
             send_gate: watch::Sender::default(),
             policy_client,
             senders: Turns::new(1).into(),

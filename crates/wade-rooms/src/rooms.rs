@@ -128,6 +128,10 @@ impl Rooms {
         &self.0.caches.disk_shares
     }
 
+    pub fn unmeasured(&self) -> &crate::unmeasured::Unmeasured {
+        &self.0.caches.unmeasured
+    }
+
     /// From now on, no user on the `list` gets into a room through this server, and nobody into a room on it.
     pub fn keep_out(&self, list: wade_blocklist::Blocklist) {
         self.0.caches.blocklist.get_or_init(|| list);

@@ -1,22 +1,35 @@
 //! Who may join a room and who may ban there, according to one state.
 
-use ruma::{OwnedUserId, events::StateEventType};
-use wade_graph::{AuthEvents, Graph, RoomVersion, Slot, State};
+use std::sync::Arc;
 
-use crate::restrictions::lets_anybody_join;
+use ruma::{OwnedUserId, events::StateEventType};
+use wade_graph::{AuthEvents, Event, EventHash, Graph, RoomVersion, Slot, State};
+
+use crate::{cache::ReadCache, restrictions::lets_anybody_join};
 
 pub(crate) fn is_public_in<G: Graph>(graph: &G, state: State) -> Result<bool, G::Error> {
     let rules = state.event(graph, Slot::of(StateEventType::RoomJoinRules))?;
     Ok(rules.is_some_and(|rules| lets_anybody_join(&rules)))
 }
 
-/// The users who may ban according to `state`, the most powerful first.
+/// The users who may ban, the most powerful first.
+pub(crate) type Moderators = Arc<[OwnedUserId]>;
+
+/// The create event and the power levels, each with the length of its content, which a redaction changes.
+pub(crate) type LevelsKey = (RoomVersion, [Option<(EventHash, usize)>; 2]);
+
+/// The moderators according to `state`. They are asked for with each key and each turn, and listed only once.
 pub(crate) fn moderators_in<G: Graph>(
+    cache: &ReadCache,
     graph: &G,
-    version: RoomVersion,
     state: State,
-) -> Result<Vec<OwnedUserId>, G::Error> {
-    let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
-    let levels = slots.into_iter().filter_map(|slot| state.event(graph, slot).transpose());
-    Ok(Vec::from_iter(levels.collect::<Result<AuthEvents, _>>()?.moderators(version)))
+) -> Result<Moderators, G::Error> {
+    let event = |kind| state.event(graph, Slot::of(kind));
+    let events = [event(StateEventType::RoomCreate)?, event(StateEventType::RoomPowerLevels)?];
+    let key = |event: &Arc<Event>| (event.hash(), event.content().get().len());
+    let key @ (version, _) =
+        (cache.version.get(), events.each_ref().map(|it| it.as_ref().map(key)));
+    let list =
+        || Ok(AuthEvents::from_iter(events.into_iter().flatten()).moderators(version).into());
+    cache.caches.moderators.get_or_insert_with(&key, list)
 }

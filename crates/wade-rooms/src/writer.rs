@@ -6,6 +6,7 @@
 mod queue;
 
 use std::{
+    collections::VecDeque,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -15,15 +16,12 @@ use std::{
 
 use parking_lot::Mutex;
 use ruma::MilliSecondsSinceUnixEpoch;
-use tokio::{
-    sync::{mpsc, watch},
-    time,
-};
+use tokio::{sync::watch, time};
 use wade_graph::Identity;
 use wade_store::Batch;
-use wade_tasks::{blocking, spawn, spawn_worker};
+use wade_tasks::{Priority, blocking, spawn, spawn_worker};
 
-use self::queue::{Arrivals, Job, Queued};
+use self::queue::{Arrivals, Group, Job, Waiting};
 pub(crate) use self::queue::{Queue, Urgency};
 use crate::{
     Error, Lag, Result, Status,
@@ -35,8 +33,11 @@ use crate::{
 /// For how long a turn may re-authorize, and then move pending events on, however little it owes. What
 /// an event costs varies a hundredfold with its merge, so no count of events would do.
 const SLICE: Duration = Duration::from_millis(25);
-/// Peers' events have no more of a turn than this while one of our users or the resync is waiting.
+/// Peers' jobs, and then their events, have no more of a turn than this while one of our users is waiting.
 const PEERS_SHARE: Duration = Duration::from_millis(60);
+/// Unless a user is waiting, events that are ready may take so many times as long as the last turn's favoured jobs and
+/// its commit. On a slow core the resync would otherwise have most of each turn, and messages be late until its end.
+const TIMES_THE_RESYNCS_SHARE: u32 = 3;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
 
 fn lasting(time: Duration) -> impl Fn() -> bool {
@@ -48,19 +49,31 @@ fn lasting(time: Duration) -> impl Fn() -> bool {
 /// room's task would have space for several engines.
 type Idle = (Box<Engine>, Option<Instant>);
 
+#[derive(Clone, Copy, Default)]
+struct TurnTimes {
+    /// But for the re-authorization.
+    in_all: Duration,
+    for_peers: Duration,
+}
+
+/// Whether work that begins now may go on, in view of those who are `waiting`.
+fn share(waiting: &watch::Sender<()>) -> impl Fn() -> bool {
+    let has_time = lasting(PEERS_SHARE);
+    move || waiting.is_closed() || has_time()
+}
+
 pub(crate) struct Writer {
     cache: ReadCache,
     identity: Arc<Identity>,
     news: Arc<Notifier>,
     status: watch::Sender<Status>,
     is_status_behind: Arc<AtomicBool>,
-    favoured: watch::Sender<()>,
-    /// How long the last turn took, but for its re-authorization.
-    last_turn: Mutex<Duration>,
+    waiting: Waiting,
+    last_turn: Mutex<TurnTimes>,
     lag: Lag,
     faults: Faults,
     /// For handing back what was worked out elsewhere.
-    jobs: mpsc::WeakSender<Queued>,
+    queue: Box<dyn Fn() -> Option<Queue> + Send + Sync>,
 }
 
 impl Writer {
@@ -77,62 +90,89 @@ impl Writer {
             news,
             status,
             is_status_behind: queue.is_status_behind.clone(),
-            favoured: queue.favoured.clone(),
+            waiting: queue.waiting.clone(),
             last_turn: Mutex::default(),
             lag,
             faults: engine.base.agenda.faults.clone(),
-            jobs: queue.jobs.downgrade(),
+            queue: Box::new(queue.downgrade()),
         };
         spawn_worker("room writer", Arc::new(writer).run(engine, arrivals));
         (queue, watcher)
     }
 
     async fn run(self: Arc<Self>, engine: Box<Engine>, mut arrivals: Arrivals) {
-        let (mut engine, mut due) = (Some(engine), None);
-        while !arrivals.have_ended() {
+        let (mut engine, mut due, mut left) = (Some(engine), None, Group::default());
+        while !arrivals.have_ended() || !left.common.is_empty() {
             let group = match &engine {
-                Some(engine) if !engine.has_work() => arrivals.next_group(due).await,
-                _ => arrivals.those_waiting(),
+                Some(engine) if !engine.has_work() && left.common.is_empty() => {
+                    arrivals.next_group(due).await
+                }
+                _ => arrivals.with_those_waiting(left),
             };
             let writer = self.clone();
-            let turn = blocking(move || writer.turn(engine, group));
-            (engine, due) =
-                turn.await.ok().flatten().map_or((None, None), |(it, due)| (Some(it), due));
+            let turn = Priority::Writer.run(blocking(move || writer.turn(engine, group)));
+            (engine, due, left) = match turn.await.ok().flatten() {
+                Some(((engine, due), left)) => (Some(engine), due, left),
+                None => Default::default(),
+            };
             if engine.is_none() {
                 time::sleep(PAUSE_AFTER_FAILURE).await;
             }
         }
     }
 
-    /// After any failure the engine is thrown away, and the next turn loads what is on disk.
-    fn turn(&self, engine: Option<Box<Engine>>, mut group: Vec<Box<dyn Job>>) -> Option<Idle> {
-        let outcome = self.commit(engine, &mut group);
+    /// Also gives the jobs that it had no time for. After any failure the engine is thrown away, and the next
+    /// turn loads what is on disk.
+    fn turn(&self, engine: Option<Box<Engine>>, mut group: Group) -> Option<(Idle, Group)> {
+        let mut begun = std::mem::take(&mut group.ahead);
+        let outcome = self.commit(engine, &mut begun, &mut group.common);
         tracing::debug!(room = %self.cache.id, "the turn is over");
         let committed = outcome.as_ref().map(drop).map_err(Error::clone);
-        group.into_iter().for_each(|job| job.answer(committed.clone()));
-        outcome.inspect_err(|error| tracing::error!(room = %self.cache.id, "{error}")).ok()
+        if committed.is_err() {
+            begun.extend(group.common.drain(..));
+        }
+        begun.into_iter().for_each(|job| job.answer(committed.clone()));
+        let idle = outcome.inspect_err(|error| tracing::error!(room = %self.cache.id, "{error}"));
+        Some((idle.ok()?, group))
     }
 
-    fn commit(&self, engine: Option<Box<Engine>>, group: &mut [Box<dyn Job>]) -> Result<Idle> {
+    /// Runs all of `group`, and moves into it those of the `common` jobs that it runs too.
+    fn commit(
+        &self,
+        engine: Option<Box<Engine>>,
+        group: &mut Vec<Box<dyn Job>>,
+        common: &mut VecDeque<Box<dyn Job>>,
+    ) -> Result<Idle> {
         let mut engine = engine.map_or_else(|| self.reload().map(Box::new), Ok)?;
         engine.unapplied().begin_turn(Instant::now(), self.lag.lasted_until());
         engine.base.expect_more_of_any_fork(self.lag.is_taking_a_backlog(Instant::now()));
         group.iter_mut().filter(|job| job.goes_first()).try_for_each(|job| job.run(&mut engine))?;
+        let (last, Waiting { favoured, users }) = (*self.last_turn.lock(), &self.waiting);
         // It must gain on the events that are added behind it, so it has as much time as they had.
-        let (has_time, may_go_on) = (lasting(SLICE.max(*self.last_turn.lock())), self.share());
+        let (has_time, may_go_on) = (lasting(SLICE.max(last.in_all)), share(favoured));
         engine.reauthorize_while(|| has_time() && may_go_on())?;
         let began = Instant::now();
         group
             .iter_mut()
             .filter(|job| !job.goes_first())
             .try_for_each(|job| job.run(&mut engine))?;
-        engine.advance_within(lasting(SLICE), self.share())?;
+        let (peers_began, may_go_on) = (Instant::now(), share(users));
+        while let Some(job) = common.pop_front() {
+            group.push_mut(job).run(&mut engine)?;
+            if !may_go_on() {
+                break;
+            }
+        }
+        let more = TIMES_THE_RESYNCS_SHARE * (last.in_all - last.for_peers);
+        let (has_time, has_more, may_go_on) = (lasting(SLICE), lasting(more), share(users));
+        engine.advance_within(|| has_time() || has_more() && may_go_on(), share(favoured))?;
         engine.timeline().pass_nothing_before(self.lag.lasts_until());
         engine.timeline().show_overdue_messages(Instant::now())?;
         engine.leave_again(MilliSecondsSinceUnixEpoch::now())?;
+        let for_peers = peers_began.elapsed();
         self.is_status_behind.store(true, Ordering::SeqCst);
         engine.commit()?;
-        *self.last_turn.lock() = began.elapsed();
+        *self.last_turn.lock() = TurnTimes { in_all: began.elapsed(), for_peers };
         engine.base.fit_caches_to_pending();
 
         let mut before = engine.status();
@@ -145,12 +185,6 @@ impl Writer {
         engine.heads().merges_to_start(now).into_iter().for_each(|merge| self.start(merge));
         let due = engine.next_due(now);
         Ok((engine, due))
-    }
-
-    /// Whether work that begins now may go on.
-    fn share(&self) -> impl Fn() -> bool {
-        let has_time = lasting(PEERS_SHARE);
-        move || self.favoured.is_closed() || has_time()
     }
 
     /// A commit that failed may be on the disk all the same. It counts as durable only once a later
@@ -166,9 +200,7 @@ impl Writer {
     }
 
     fn start(&self, merge: MergeJob) {
-        let (cache, Some(jobs)) = (self.cache.clone(), self.jobs.upgrade()) else { return };
-        let (is_status_behind, favoured) = (self.is_status_behind.clone(), self.favoured.clone());
-        let queue = Queue { jobs, is_status_behind, favoured };
+        let (cache, Some(queue)) = (self.cache.clone(), (self.queue)()) else { return };
         spawn(async move {
             let (store, caches, job) = (cache.store.clone(), cache.caches.clone(), merge.clone());
             let permit = caches.resolving.acquire().await;

@@ -11,8 +11,9 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use wade_tasks::Priority;
 
-type Read = Box<dyn FnOnce() + Send>;
+type Read = (Priority, Box<dyn FnOnce() + Send>);
 
 pub(crate) struct ReadQueue(Mutex<Places>);
 
@@ -33,11 +34,12 @@ impl ReadQueue {
     ) -> Option<T> {
         let (reply, outcome) = oneshot::channel();
         self.add(|has_to_wait| {
-            Box::new(move || {
+            let read = move || {
                 if !(has_to_wait && reply.is_closed()) {
                     reply.send(catch_unwind(AssertUnwindSafe(read)).ok()).ok();
                 }
-            })
+            };
+            (Priority::current(), Box::new(read))
         });
         match outcome.await {
             Ok(outcome) => outcome,
@@ -57,8 +59,8 @@ impl ReadQueue {
     }
 
     /// Each read is a task of its own, so that other blocking work has its turn between them.
-    fn start(self: Arc<Self>, read: Read) {
-        wade_tasks::start_blocking(move || {
+    fn start(self: Arc<Self>, (priority, read): Read) {
+        priority.start_blocking(move || {
             read();
             if let Some(next) = self.next() {
                 self.start(next);

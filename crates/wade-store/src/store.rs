@@ -13,6 +13,7 @@ use std::{
 use quick_cache::sync::Cache;
 use tokio::sync::{Semaphore, watch};
 use wade_graph::{EventHash, EventIndex};
+use wade_tasks::Priority;
 
 use crate::{
     Batch, Database, Error, Limits, Result, Sqlite, StreamPosition, Value,
@@ -36,7 +37,7 @@ const COMMITS_AT_ONCE: usize = 256;
 /// Each read takes a thread. More than this would only wait for a connection, and an overloaded
 /// server would start hundreds.
 const READS_AT_ONCE: usize = 16;
-/// Reads of a local database wait only for a core, and must leave some of the few threads to the writers.
+/// Reads of a local database wait only for a core, and must leave some of the few threads to other work.
 const READS_FOR_A_CORE: usize = 4;
 
 /// Cheap to clone. Each table's module adds the methods that read it, and they all block:
@@ -55,6 +56,7 @@ pub struct Store {
     limits: Limits,
     commits: Arc<Semaphore>,
     reads: Arc<ReadQueue>,
+    users_reads: Arc<ReadQueue>,
     has_more_to_reclaim: Arc<AtomicBool>,
 }
 
@@ -86,6 +88,7 @@ impl Store {
             runs: runs.into(),
             commits: Arc::new(Semaphore::new(COMMITS_AT_ONCE)),
             reads: ReadQueue::new(reads.min(READS_AT_ONCE)),
+            users_reads: ReadQueue::new(reads.min(READS_AT_ONCE)),
         })
     }
 
@@ -97,7 +100,8 @@ impl Store {
     /// The same store with a queue of its own for [`Self::read`], `at_once` reads wide. Work that
     /// comes in floods reads through such a handle, so that it delays nobody else.
     pub fn with_own_reads(&self, at_once: usize) -> Self {
-        Self { reads: ReadQueue::new(at_once), ..self.clone() }
+        let reads = ReadQueue::new(at_once);
+        Self { users_reads: reads.clone(), reads, ..self.clone() }
     }
 
     /// Every batch up to this position is durable and can be read.
@@ -145,7 +149,7 @@ impl Store {
         let (outcome, is_first) = self.committer.enqueue(batch);
         if is_first {
             let (committer, limits) = (self.committer.clone(), self.limits);
-            wade_tasks::start_blocking(move || committer.flush(limits));
+            Priority::Writer.start_blocking(move || committer.flush(limits));
         }
         outcome.await.map_err(stopped)?
     }
@@ -186,13 +190,15 @@ impl Store {
         self.committer.remembered(look)
     }
 
-    /// Runs blocking reads away from the async threads.
+    /// Runs blocking reads away from the async threads. Our users' have a queue of their own.
     pub async fn read<T: Send + 'static, E: From<Error> + Send + 'static>(
         &self,
         read: impl FnOnce(&Self) -> Result<T, E> + Send + 'static,
     ) -> Result<T, E> {
         let store = self.clone();
-        let outcome = self.reads.run(move || read(&store)).await;
+        let queue =
+            if Priority::current() == Priority::User { &self.users_reads } else { &self.reads };
+        let outcome = queue.run(move || read(&store)).await;
         outcome.unwrap_or_else(|| Err(Error::Failed("a read has panicked".to_owned()).into()))
     }
 

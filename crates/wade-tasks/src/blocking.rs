@@ -16,16 +16,19 @@ use std::{
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::oneshot, task};
 
-use crate::spawn::Unfinished;
+use crate::{Priority, reserve::Reserve, spawn::Unfinished};
 
 /// How long a kept thread waits for more work.
 const KEPT_FOR: Duration = Duration::from_secs(5);
 
-type Work = Box<dyn FnOnce() + Send>;
+/// How many of the runtime's threads [`keep_threads`] takes for good: one for users, and one for writers.
+pub const RESERVED_THREADS: usize = 2;
 
-static KEPT: Mutex<Option<Arc<Kept>>> = Mutex::new(None);
+pub(crate) type Work = Box<dyn FnOnce() + Send>;
 
-/// Runs `work` on a thread that may block. Once it has been polled it goes on if the caller is dropped.
+static POOL: Mutex<Option<Arc<Pool>>> = Mutex::new(None);
+
+/// Runs `work` on a thread that may block, with the caller's priority. Once it has been polled it goes on if the caller is dropped.
 pub async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> Result<T, Unfinished> {
@@ -37,31 +40,68 @@ async fn boxed(
     work: Box<dyn FnOnce() -> Box<dyn Any + Send> + Send>,
 ) -> Result<Box<dyn Any + Send>, Unfinished> {
     let (reply, outcome) = oneshot::channel();
-    start_blocking(move || drop(reply.send(catch_unwind(AssertUnwindSafe(work)))));
+    let work = move || drop(reply.send(catch_unwind(AssertUnwindSafe(work))));
+    Priority::current().start_blocking(work);
     outcome.await.or(Err(Unfinished::Dropped))?.map_err(Unfinished::Panicked)
 }
 
-/// [`blocking`] for work that nobody waits for.
-pub fn start_blocking(work: impl FnOnce() + Send + 'static) {
-    let (work, kept): (Work, _) = (Box::new(work), KEPT.lock().clone());
-    let refused = match kept {
-        Some(kept) => kept.take(work).err(),
-        None => Some(work),
-    };
-    refused.map(task::spawn_blocking);
+impl Priority {
+    /// [`blocking`] for work that nobody waits for.
+    pub fn start_blocking(self, work: impl FnOnce() + Send + 'static) {
+        let (work, pool): (Work, _) = (Box::new(work), POOL.lock().clone());
+        let refused = match pool {
+            Some(pool) => pool.take(self, work).err(),
+            None => Some(work),
+        };
+        refused.map(task::spawn_blocking);
+    }
 }
 
-/// Keeps up to `count` of the `runtime`'s threads until the result is dropped, which must be before
-/// that shuts down. Without it all work goes straight to tokio, as a paused clock needs.
+/// Keeps up to `count` of the `runtime`'s threads, and the [reserved](RESERVED_THREADS) ones, until the result is
+/// dropped, which must be before that shuts down. Without it all work goes straight to tokio, as a paused clock needs.
 pub fn keep_threads(runtime: Handle, count: usize) -> impl Drop {
-    struct Keeping(Arc<Kept>);
+    struct Keeping(Arc<Pool>);
     impl Drop for Keeping {
         fn drop(&mut self) {
-            *KEPT.lock() = None;
-            *self.0.threads.lock() = None;
+            *POOL.lock() = None;
+            self.0.end();
         }
     }
-    Keeping(KEPT.lock().insert(Kept::new(runtime, count, KEPT_FOR)).clone())
+    Keeping(POOL.lock().insert(Pool::new(runtime, count).into()).clone())
+}
+
+/// The panic has been reported, and the thread must not be lost.
+pub(crate) fn run_whatever_happens(work: Work) {
+    catch_unwind(AssertUnwindSafe(work)).ok();
+}
+
+struct Pool {
+    users: Arc<Reserve>,
+    writers: Arc<Reserve>,
+    kept: Arc<Kept>,
+}
+
+impl Pool {
+    fn new(runtime: Handle, count: usize) -> Self {
+        let [users, writers] = [(); RESERVED_THREADS].map(|()| Reserve::start(&runtime));
+        Self { users, writers, kept: Kept::new(runtime, count, KEPT_FOR) }
+    }
+
+    /// Gives back what is to queue for one of tokio's threads.
+    fn take(&self, priority: Priority, work: Work) -> Result<(), Work> {
+        let rest = match priority {
+            Priority::Common => Some(work),
+            Priority::User => self.users.take(work),
+            Priority::Writer => self.writers.take(work),
+        };
+        rest.map_or(Ok(()), |work| self.kept.clone().take(work))
+    }
+
+    fn end(&self) {
+        self.users.end();
+        self.writers.end();
+        *self.kept.threads.lock() = None;
+    }
 }
 
 struct Kept {
@@ -102,8 +142,7 @@ impl Kept {
     fn serve(&self, first: Work) {
         let mut next = Some(first);
         while let Some(work) = next {
-            // The panic has been reported, and the place must not be lost.
-            catch_unwind(AssertUnwindSafe(work)).ok();
+            run_whatever_happens(work);
             next = self.wait_for_work();
         }
     }
@@ -169,6 +208,35 @@ mod tests {
         while kept.threads.lock().as_ref().unwrap().places < 2 {
             task::yield_now().await;
         }
+    }
+
+    #[test]
+    fn users_and_writers_have_a_thread_while_peers_hold_all_others_and_borrow_one_that_falls_free()
+    {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime = runtime.max_blocking_threads(RESERVED_THREADS + 1).build().unwrap();
+        let (pool, (began, have_begun)) = (Pool::new(runtime.handle().clone(), 1), mpsc::channel());
+        // It holds its thread until the result is dropped.
+        let start = |priority, name| {
+            let (began, (hold, is_released)) = (began.clone(), mpsc::channel::<()>());
+            let work = Box::new(move || _ = began.send(name).map(|()| is_released.recv()));
+            pool.take(priority, work).err().map(|refused| runtime.spawn_blocking(refused));
+            hold
+        };
+        let next = || have_begun.recv_timeout(Duration::from_mins(1)).ok();
+
+        let peer = start(Priority::Common, "peer");
+        let first = next();
+        let _user = start(Priority::User, "user");
+        let second = next();
+        let _writer = start(Priority::Writer, "writer");
+        let third = next();
+        let _other = start(Priority::User, "another user");
+        drop(peer);
+        let begun = [first, second, third, next()];
+        pool.end();
+
+        assert_eq!(begun, ["peer", "user", "writer", "another user"].map(Some));
     }
 
     #[tokio::test]

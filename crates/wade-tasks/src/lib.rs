@@ -16,14 +16,17 @@ mod backoff;
 mod blocking;
 mod giving_way;
 mod handshakes;
+mod priority;
+mod reserve;
 mod spawn;
 mod turns;
 
 pub use self::{
     backoff::Backoff,
-    blocking::{blocking, keep_threads, start_blocking},
+    blocking::{RESERVED_THREADS, blocking, keep_threads},
     giving_way::{Queue, give_way, is_giving_way, may_give_way},
     handshakes::{Side, shake_hands},
+    priority::Priority,
     spawn::{Unfinished, failed_service, joined, spawn, spawn_service, spawn_worker},
     turns::Turns,
 };

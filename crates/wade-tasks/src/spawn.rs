@@ -11,14 +11,15 @@ use tokio::{
 };
 use tracing::Instrument;
 
+use crate::Priority;
+
 pub(crate) type Boxed<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 
 static FAILED_SERVICE: SetOnce<&'static str> = SetOnce::const_new();
 
-/// Runs a piece of the caller's work beside it. The work goes on if the caller is dropped.
+/// Runs a piece of the caller's work beside it, with the same [`Priority`]. The work goes on if the caller is dropped.
 pub fn spawn<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
-    let work: Boxed<T> = Box::pin(work);
-    tokio::spawn(work.in_current_span())
+    tokio::spawn(Priority::current().pass_on(Box::pin(work)).in_current_span())
 }
 
 /// Starts work that has a life of its own. The metric `wade_tasks` counts such tasks by name.

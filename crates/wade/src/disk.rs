@@ -13,7 +13,7 @@ use wade_store::Store;
 
 use crate::settings::Settings;
 
-/// Peers can add some tens of mebibytes in this time.
+/// Sooner if peers have added much.
 const MEASURE_EVERY: Duration = Duration::from_secs(5);
 /// A large database on PostgreSQL is slow to measure, and gets a hundredth of the time, up to this pause.
 const MEASURE_AT_LEAST_EVERY: Duration = Duration::from_secs(20);
@@ -52,26 +52,28 @@ impl Space {
 }
 
 pub(crate) async fn measure(space: Space, monitor: Arc<Monitor>) {
-    let mut was_short = false;
+    let (unmeasured, mut is_short) = (monitor.rooms.unmeasured(), false);
     loop {
         let began = Instant::now();
-        match share(&space, &monitor, was_short).await {
-            Ok(is_short) => was_short = is_short,
-            Err(error) => tracing::warn!("the disk cannot be measured: {error}"),
-        }
+        let measurement = async {
+            let free = share(&space, &monitor, &mut is_short).await;
+            free.inspect_err(|error| tracing::warn!("the disk cannot be measured: {error}")).ok()
+        };
+        unmeasured.measure(measurement).await;
         let pause = (100 * began.elapsed()).clamp(MEASURE_EVERY, MEASURE_AT_LEAST_EVERY);
-        tokio::time::sleep(pause).await;
+        tokio::time::timeout(pause, unmeasured.until_due()).await.ok();
     }
 }
 
-/// Whether space is short. The rooms are not read while the whole database is within one room's share.
-async fn share(space: &Space, monitor: &Monitor, was_short: bool) -> Result<bool> {
+/// Gives the free bytes. The rooms are not read while the whole database is within one room's share.
+async fn share(space: &Space, monitor: &Monitor, was_short: &mut bool) -> Result<u64> {
     let in_use = monitor.store.read(Store::bytes_in_use).await?;
     let (rooms, free) = (monitor.rooms.clone(), space.left_beside(in_use)?);
     rooms.disk_shares().set_spare(spare(free, in_use + free));
     let is_short = Growth::of(in_use, free) != Growth::Free;
-    if is_short || was_short {
+    if is_short || *was_short {
         monitor.store.read(move |store| rooms.share_disk(store, free)).await?;
     }
-    Ok(is_short)
+    *was_short = is_short;
+    Ok(free)
 }

@@ -38,15 +38,15 @@ pub(crate) fn runtime(has_remote_database: bool) -> io::Result<Runtime> {
         .on_thread_start(move || queue.use_on_this_thread())
         .event_interval(STEPS_BETWEEN_LOOKS)
         .worker_threads(cpus.min(MAX_ASYNC_THREADS))
-        .max_blocking_threads(blocking_threads)
+        .max_blocking_threads(blocking_threads + wade_tasks::RESERVED_THREADS)
         .thread_keep_alive(Duration::from_secs(1))
         .enable_all()
         .build()
 }
 
-/// How many of the blocking threads are enough while the server keeps up.
+/// How many of the blocking threads are enough, beside the reserved ones, while the server keeps up.
 pub(crate) fn usual_threads() -> usize {
-    (cpus() + 1).min(MAX_BLOCKING_THREADS / BLOCKING_THREADS_FOR_A_CORE)
+    cpus().min(MAX_BLOCKING_THREADS / BLOCKING_THREADS_FOR_A_CORE)
 }
 
 /// This honours CPU affinity and a container's quota.

@@ -34,11 +34,11 @@ pub(super) async fn send_message(
     raw: Incoming,
     sticky_duration_ms: Option<u64>,
 ) -> Result<send_message::Response> {
+    let transaction = transaction(&session, format!("send/{}", request.event_type), request.txn_id);
     // Redactions and changes of state need none, so that moderators can act in a room that is overloaded.
-    let place = rooms.get(&request.room_id).map(|it| it.place_to_send(session.user_id.clone()));
-    let _place = place.transpose()?;
-    let (kind, content) = (request.event_type.to_string(), content_from(request.body.json())?);
-    let transaction = transaction(&session, format!("send/{kind}"), request.txn_id);
+    let _place =
+        rooms.get(&request.room_id).map(|it| it.place_to_send(&transaction)).transpose()?;
+    let content = content_from(request.body.json())?;
     let kind = Draft::kind_named(&raw.path_args()[1]);
     let draft = Draft { sender: session.user_id.clone(), kind, state_key: None, content };
     let draft = draft.sticky_for(sticky_duration_ms);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, OwnedUserId};
 use wade_graph::{Draft, Event, EventIndex, Membership, Verified};
-use wade_limits::{Claim, Exceeded};
+use wade_limits::Exceeded;
 use wade_store::{
     Store,
     rooms::{ClientTransaction, LogIndex},
@@ -23,8 +23,11 @@ impl Room {
     }
 
     /// A place among the messages that wait to be sent, to be held until the answer (ruling 22).
-    pub fn place_to_send(&self, sender: OwnedUserId) -> Result<Claim<OwnedUserId>, Exceeded> {
-        self.waiting_sends.take(sender, 1)
+    pub fn place_to_send(
+        &self,
+        transaction: &ClientTransaction,
+    ) -> Result<impl Send + use<>, Exceeded> {
+        self.waiting_sends.take(transaction)
     }
 
     /// Waits until there is no [`SendBlock`]. Whoever answers a user about the room calls this first.

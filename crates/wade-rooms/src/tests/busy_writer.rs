@@ -1,16 +1,26 @@
 //! What a turn of the writer does when more has come than it can take.
 
-use std::cell::Cell;
+use std::{
+    cell::Cell,
+    sync::{Arc, mpsc},
+    thread,
+    time::Duration,
+};
 
+use futures_util::{FutureExt, future::join_all};
+use parking_lot::Mutex;
 use ruma::{OwnedEventId, server_name};
 use serde_json::json;
+use wade_tasks::Priority;
 
 use super::{
     model::{FOUNDER, Model, member, message},
     returns::under_full_state,
     server::Server,
 };
-use crate::{Arrival, Display, cache::ReadCache, engine::Engine, tuning::Tuning};
+use crate::{
+    Arrival, Display, Lag, cache::ReadCache, engine::Engine, tuning::Tuning, writer::Writer,
+};
 
 const FEW_READS: Tuning = Tuning { resolution_reads: 300, ..Tuning::DEFAULT };
 
@@ -53,6 +63,32 @@ fn peers_events_are_left_for_the_next_turn_when_somebody_else_is_waiting() {
 
     server.engine.advance_within(|| false, || true).unwrap();
     assert_eq!(server.engine.status().pending, 0);
+}
+
+#[tokio::test]
+async fn a_users_job_overtakes_a_full_queue_of_peers_jobs_and_is_answered_before_they_are_done() {
+    let (server, ..) = under_full_state();
+    let (queue, _) = Writer::spawn(server.engine.into(), Arc::default(), Lag::default());
+    let (ran, (answered, is_answered)) = (Arc::new(Mutex::new(0)), mpsc::channel::<()>());
+    let mut is_answered = Some(is_answered);
+    let peers = (0..300).map(|number| {
+        let (ran, is_answered) = (ran.clone(), is_answered.take_if(|_| number == 100));
+        queue.call(move |_| {
+            thread::sleep(Duration::from_millis(1));
+            *ran.lock() += 1;
+            Ok(is_answered.is_none_or(|it| it.recv_timeout(Duration::from_mins(1)).is_ok()))
+        })
+    });
+    // The writer's task cannot run before this one waits.
+    let mut peers = Vec::from_iter(peers.map(|call| Box::pin(tokio::task::unconstrained(call))));
+    peers.iter_mut().for_each(|call| assert!(call.now_or_never().is_none()));
+
+    let user = queue.call(move |_| Ok(*ran.lock()));
+    let ran_before = Priority::User.run(user).await.unwrap();
+    answered.send(()).ok();
+
+    assert_eq!(ran_before, 0);
+    assert!(join_all(peers).await.into_iter().all(Result::unwrap), "the answer waited for them");
 }
 
 #[test]

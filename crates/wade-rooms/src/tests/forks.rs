@@ -60,6 +60,24 @@ fn we_sign_no_merge_with_a_part_of_a_deep_fork_though_it_is_resolved_between_two
 }
 
 #[test]
+fn a_send_merges_a_fork_that_outruns_its_resolutions_only_once_the_room_is_not_behind() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut server, mut model, far) = one_side_of_a_deep_fork(folder.path());
+    server.send(&mut model, message("@ada:near", "apart")).unwrap();
+    server.urgency = Urgency::OneTurn;
+    far.iter().for_each(|id| server.push(&model, id));
+    assert!(!server.engine.status().is_steady);
+    server.engine.outrun_resolutions();
+    let parents_if = |behind_until| {
+        server.engine.timeline().pass_nothing_before(behind_until);
+        let own = server.send(&mut model, message("@ada:near", "hello")).unwrap();
+        model[&own].event.prev_events().len()
+    };
+
+    assert_eq!([Some(much_later()), None].map(parents_if), [1, 2]);
+}
+
+#[test]
 fn a_deep_fork_is_not_resolved_for_each_event_and_nobody_is_kept_from_speaking() {
     let folder = tempfile::tempdir().unwrap();
     let (mut server, mut model, far) = one_side_of_a_deep_fork(folder.path());

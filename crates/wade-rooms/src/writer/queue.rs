@@ -1,4 +1,6 @@
 //! The jobs that wait for a room's writer, and when it takes them.
+//!
+//! Our users' jobs and the resync's have a queue of their own, which is taken first.
 
 use std::{
     collections::VecDeque,
@@ -15,6 +17,7 @@ use tokio::{
     time,
 };
 use wade_store::{Store, StreamPosition};
+use wade_tasks::Priority;
 
 use crate::{Error, Result, engine::Engine};
 
@@ -33,7 +36,7 @@ const LULL: Duration = Duration::from_millis(15);
 pub(crate) enum Urgency {
     AtOnce,
     /// At once, and peers' events give way to it when they have had their share of a turn. It is for
-    /// our own users and for the resync.
+    /// our own users and for the resync. Every job with [a user's priority](Priority::User) is treated so.
     Favoured,
     /// At once, and before anything else in its turn.
     First,
@@ -41,7 +44,7 @@ pub(crate) enum Urgency {
     Batched(OwnedServerName),
 }
 
-pub(super) type Queued = (Urgency, Box<dyn Job>);
+type Queued = (Urgency, Box<dyn Job>);
 
 /// A change, and someone who waits to hear that it is on disk.
 pub(crate) trait Job: Send {
@@ -87,19 +90,44 @@ fn stopped() -> Error {
 
 #[derive(Clone)]
 pub(crate) struct Queue {
-    pub(super) jobs: mpsc::Sender<Queued>,
+    ahead: mpsc::Sender<Queued>,
+    common: mpsc::Sender<Queued>,
     /// From the start of a commit until the status shows it.
     pub(super) is_status_behind: Arc<AtomicBool>,
-    /// Each [favoured](Urgency::Favoured) caller subscribes until it is answered.
+    pub(super) waiting: Waiting,
+}
+
+/// A caller subscribes to each that it belongs to, until it is answered.
+#[derive(Clone, Default)]
+pub(super) struct Waiting {
+    /// See [`Urgency::Favoured`].
     pub(super) favoured: watch::Sender<()>,
+    pub(super) users: watch::Sender<()>,
 }
 
 impl Queue {
     pub(super) fn new() -> (Self, Arrivals) {
-        let (sender, jobs) = mpsc::channel(QUEUE_LIMIT);
-        let arrivals = Arrivals { jobs, last_turn: Instant::now(), traffic: Traffic::default() };
-        let (is_status_behind, favoured) = Default::default();
-        (Self { jobs: sender, is_status_behind, favoured }, arrivals)
+        let [(ahead, from_ahead), (common, from_common)] =
+            [(); 2].map(|()| mpsc::channel(QUEUE_LIMIT));
+        let arrivals = Arrivals {
+            ahead: from_ahead,
+            common: from_common,
+            last_turn: Instant::now(),
+            traffic: Traffic::default(),
+        };
+        let (is_status_behind, waiting) = Default::default();
+        (Self { ahead, common, is_status_behind, waiting }, arrivals)
+    }
+
+    /// Gives the queue for as long as anybody else has it, so that the writer does not keep itself alive.
+    pub(super) fn downgrade(&self) -> impl Fn() -> Option<Self> + Send + Sync + use<> {
+        let (ahead, common) = (self.ahead.downgrade(), self.common.downgrade());
+        let shared = (self.is_status_behind.clone(), self.waiting.clone());
+        move || {
+            let (is_status_behind, waiting) = shared.clone();
+            let (ahead, common) = ahead.upgrade().zip(common.upgrade())?;
+            Some(Self { ahead, common, is_status_behind, waiting })
+        }
     }
 
     /// Runs `change` and returns once it is on disk.
@@ -129,7 +157,12 @@ impl Queue {
         urgency: Urgency,
         change: impl FnOnce(&mut Engine) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let _waiting = (urgency == Urgency::Favoured).then(|| self.favoured.subscribe());
+        let is_for_a_user = Priority::current() == Priority::User;
+        let is_favoured = is_for_a_user || urgency == Urgency::Favoured;
+        let _as_a_user = is_for_a_user.then(|| self.waiting.users.subscribe());
+        let _as_favoured = is_favoured.then(|| self.waiting.favoured.subscribe());
+        let jobs =
+            if is_favoured || urgency == Urgency::First { &self.ahead } else { &self.common };
         let (reply, outcome) = oneshot::channel();
         let call = Call {
             change: Some(change),
@@ -137,7 +170,7 @@ impl Queue {
             outcome: None,
             reply,
         };
-        self.jobs.send((urgency, Box::new(call))).await.map_err(|_| stopped())?;
+        jobs.send((urgency, Box::new(call))).await.map_err(|_| stopped())?;
         outcome.await.map_err(|_| stopped())?
     }
 
@@ -152,9 +185,19 @@ impl Queue {
     }
 }
 
+/// The jobs for one turn.
+#[derive(Default)]
+pub(super) struct Group {
+    /// All of these run.
+    pub(super) ahead: Vec<Box<dyn Job>>,
+    /// Those that do not fit in their share of the turn are left for the next.
+    pub(super) common: VecDeque<Box<dyn Job>>,
+}
+
 /// The jobs on their way to the writer.
 pub(super) struct Arrivals {
-    jobs: mpsc::Receiver<Queued>,
+    ahead: mpsc::Receiver<Queued>,
+    common: mpsc::Receiver<Queued>,
     last_turn: Instant,
     traffic: Traffic,
 }
@@ -186,14 +229,14 @@ impl Traffic {
 
 impl Arrivals {
     pub(super) fn have_ended(&self) -> bool {
-        self.jobs.is_closed()
+        self.common.is_closed()
     }
 
     /// Waits for a job, or until `due`. In a busy room it then waits for more to share the commit,
     /// for as long as all that have come can wait.
-    pub(super) async fn next_group(&mut self, due: Option<Instant>) -> Vec<Box<dyn Job>> {
-        let mut group = Vec::new();
-        let first = self.jobs.recv_many(&mut group, QUEUE_LIMIT);
+    pub(super) async fn next_group(&mut self, due: Option<Instant>) -> Group {
+        let (mut ahead, mut common) = (Vec::new(), Vec::new());
+        let first = self.receive(&mut ahead, &mut common);
         match due {
             Some(due) => time::timeout_at(due.into(), first).await.unwrap_or_default(),
             None => first.await,
@@ -201,21 +244,36 @@ impl Arrivals {
         let (is_busy, mut seen) = (self.traffic.is_busy(Instant::now()), 0);
         let can_wait = |(urgency, _): &Queued| matches!(urgency, Urgency::Batched(_));
         while is_busy
-            && (seen + 1..QUEUE_LIMIT).contains(&group.len())
-            && group[seen..].iter().all(can_wait)
+            && ahead.is_empty()
+            && (seen + 1..QUEUE_LIMIT).contains(&common.len())
+            && common[seen..].iter().all(can_wait)
             && let Some(wait) = wait_for_more(self.last_turn.elapsed())
         {
-            seen = group.len();
-            time::timeout(wait, self.jobs.recv_many(&mut group, QUEUE_LIMIT - seen)).await.ok();
+            seen = common.len();
+            time::timeout(wait, self.receive(&mut ahead, &mut common)).await.ok();
         }
         self.last_turn = Instant::now();
-        let (urgencies, jobs): (Vec<_>, _) = group.into_iter().unzip();
+        let (urgencies, common): (Vec<_>, _) = common.into_iter().unzip();
         urgencies.into_iter().for_each(|urgency| self.traffic.record(self.last_turn, urgency));
-        jobs
+        self.with_those_waiting(Group { ahead: ahead.into_iter().map(|it| it.1).collect(), common })
     }
 
-    pub(super) fn those_waiting(&mut self) -> Vec<Box<dyn Job>> {
-        (0..QUEUE_LIMIT).map_while(|_| self.jobs.try_recv().ok()).map(|(_, job)| job).collect()
+    async fn receive(&mut self, ahead: &mut Vec<Queued>, common: &mut Vec<Queued>) {
+        let places = QUEUE_LIMIT - common.len();
+        tokio::select! {
+            biased;
+            _ = self.ahead.recv_many(ahead, QUEUE_LIMIT) => {}
+            _ = self.common.recv_many(common, places) => {}
+        }
+    }
+
+    pub(super) fn with_those_waiting(&mut self, mut group: Group) -> Group {
+        let waiting = |jobs: &mut mpsc::Receiver<Queued>, taken| {
+            Vec::from_iter((taken..QUEUE_LIMIT).map_while(|_| Some(jobs.try_recv().ok()?.1)))
+        };
+        group.ahead.extend(waiting(&mut self.ahead, group.ahead.len()));
+        group.common.extend(waiting(&mut self.common, group.common.len()));
+        group
     }
 }
 

@@ -76,7 +76,11 @@ pub(crate) use self::{
     agenda::{faults::Faults, merges::MergeJob},
     buffer::{Demand, stored_counts},
 };
-use crate::{Horizon, Result, cache::ReadCache, state_settings::is_public_in};
+use crate::{
+    Horizon, Result,
+    cache::ReadCache,
+    state_settings::{Moderators, is_public_in, moderators_in},
+};
 
 /// The room's events and its log, and all else that any module may change.
 pub(crate) struct Base {
@@ -153,6 +157,10 @@ impl Base {
 
     pub(crate) fn local_prefix(&self) -> Prefix {
         Prefix::server(&self.identity.server_name)
+    }
+
+    pub(crate) fn moderators_in(&self, state: State) -> Result<Moderators> {
+        moderators_in(self.cache(), &self.buffer, state)
     }
 
     pub(crate) fn is_public_in(&self, state: State) -> Result<bool> {

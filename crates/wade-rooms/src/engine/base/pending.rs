@@ -169,9 +169,13 @@ impl Pending {
 
     /// The events that wait for `parent` to be added to the graph, each with its origin.
     pub(crate) fn children_of(&self, parent: &EventId) -> Vec<(OwnedEventId, OwnedServerName)> {
-        let waiters = self.waiters.get(parent).into_iter().flatten().filter_map(|id| self.get(id));
-        let children = waiters.filter(|waiting| waiting.needed_as == NeededAs::Parent);
+        let children = self.waiting_children(parent);
         children.map(|child| (child.event.id().to_owned(), child.origin.clone())).collect()
+    }
+
+    pub(crate) fn waiting_children(&self, parent: &EventId) -> impl Iterator<Item = &Waiting> {
+        let waiters = self.waiters.get(parent).into_iter().flatten().filter_map(|id| self.get(id));
+        waiters.filter(|waiting| waiting.needed_as == NeededAs::Parent)
     }
 
     /// Adds an event, or improves on the copy that is waiting, and has it looked at.

@@ -62,6 +62,13 @@ impl Engine {
         self.refresh_current()
     }
 
+    #[cfg(test)]
+    pub(crate) fn outrun_resolutions(&mut self) {
+        while !self.present.current.is_hopeless() {
+            self.present.current.background.record_outrun();
+        }
+    }
+
     /// Looks again at what is set aside, and says whether that has changed the heads.
     fn review_outsiders(&mut self) -> Result<bool> {
         if self.base.join.is_partial()

@@ -4,7 +4,7 @@ use wade_graph::{Entry, Event, EventIndex, Graph, Membership, Pdu, cites};
 use wade_store::rooms::Verdict;
 
 use super::Judge;
-use crate::{Result, open_room::is_open, restrictions::Restriction, state_settings::moderators_in};
+use crate::{Result, open_room::is_open, restrictions::Restriction};
 
 impl Judge<'_> {
     /// See [`crate::open_room`].
@@ -33,13 +33,11 @@ impl Judge<'_> {
             None => {
                 is_listed
                     || event.target() == Some(event.sender())
-                    || moderators_in(
-                        &self.base.buffer,
-                        self.base.version,
-                        self.present.current.state(),
-                    )?
-                    .iter()
-                    .any(|it| it == event.sender())
+                    || self
+                        .base
+                        .moderators_in(self.present.current.state())?
+                        .iter()
+                        .any(|it| it == event.sender())
             }
         };
         match (is_listed, may_count) {

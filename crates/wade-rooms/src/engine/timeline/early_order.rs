@@ -15,7 +15,11 @@ use crate::Result;
 
 /// The pending events that have not been considered for showing, and some that are no longer pending.
 #[derive(Default)]
-pub(crate) struct Unshown(BTreeMap<Key, MilliSecondsSinceUnixEpoch>);
+pub(crate) struct Unshown {
+    by_sender: BTreeMap<Key, MilliSecondsSinceUnixEpoch>,
+    /// The messages among them, each with its time.
+    by_depth: BTreeMap<(u64, EventHash), MilliSecondsSinceUnixEpoch>,
+}
 
 /// Its sender, whether it is a message, its depth and its hash.
 type Key = (SenderKey, bool, u64, EventHash);
@@ -25,14 +29,34 @@ fn key(event: &Pdu) -> Key {
 }
 
 impl Unshown {
+    fn insert(&mut self, event: &Pdu) {
+        let (key @ (_, is_message, depth, hash), time) = (key(event), event.origin_server_ts());
+        self.by_sender.insert(key, time);
+        self.by_depth.extend(is_message.then_some(((depth, hash), time)));
+    }
+
+    /// Says whether it was there.
+    fn remove(&mut self, key @ &(.., depth, hash): &Key) -> bool {
+        self.by_depth.remove(&(depth, hash));
+        self.by_sender.remove(key).is_some()
+    }
+
+    /// The messages that are shallower than `event` and no later, by depth. None is given twice.
+    fn take_older_than(&mut self, event: &Pdu) -> Vec<EventHash> {
+        let shallower = ..(event.depth(), EventHash([0; 32]));
+        let older =
+            self.by_depth.extract_if(shallower, |_, time| *time <= event.origin_server_ts());
+        older.map(|((_, hash), _)| hash).collect()
+    }
+
     /// Takes the shallowest message of the same sender, if both its depth and its time say that it is
     /// the earlier. Anybody can pull depths down.
     fn take_earlier_than(&mut self, event: &Pdu) -> Option<OwnedEventId> {
         let (sender, lowest) = (SenderKey::of(event.sender()), EventHash([0; 32]));
         let shallower = (sender, true, 0, lowest)..(sender, true, event.depth(), lowest);
-        let (&key, &time) = self.0.range(shallower).next()?;
+        let (&key, &time) = self.by_sender.range(shallower).next()?;
         (time <= event.origin_server_ts()).then(|| {
-            self.0.remove(&key);
+            self.remove(&key);
             key.3.event_id()
         })
     }
@@ -41,11 +65,13 @@ impl Unshown {
 impl Timeline<'_> {
     /// `event` is stored, and has to wait before it is added to the graph.
     pub(crate) fn record_unshown(&mut self, event: &Pdu) {
-        let (unshown, pending) = (&mut self.own.early.unshown.0, &self.base.pending);
-        if unshown.len() > 2 * pending.len() {
-            unshown.retain(|(.., hash), _| pending.get(&hash.event_id()).is_some());
+        let (unshown, pending) = (&mut self.own.early.unshown, &self.base.pending);
+        if unshown.by_sender.len() > 2 * pending.len() {
+            let is_pending = |hash: &EventHash| pending.get(&hash.event_id()).is_some();
+            unshown.by_sender.retain(|(.., hash), _| is_pending(hash));
+            unshown.by_depth.retain(|(_, hash), _| is_pending(hash));
         }
-        unshown.insert(key(event), event.origin_server_ts());
+        unshown.insert(event);
     }
 
     /// Shows the `due` messages early. Before each come all that are shallower and no later, by depth.
@@ -53,15 +79,9 @@ impl Timeline<'_> {
         let due = Vec::from_iter(
             due.iter().filter_map(|id| Some(self.base.pending.get(id)?.event.clone())),
         );
-        let Some(deepest) = due.iter().map(|it| it.depth()).max() else { return Ok(()) };
-        let mut others = BTreeMap::new();
-        for (&(_, is_message, depth, hash), &time) in &self.own.early.unshown.0 {
-            others.extend((is_message && depth < deepest).then_some(((depth, hash), time)));
-        }
         for message in due {
-            let shallower = ..(message.depth(), EventHash([0; 32]));
-            let older = others.extract_if(shallower, |_, time| *time <= message.origin_server_ts());
-            for hash in older.map(|((_, hash), _)| hash).chain([message.hash()]) {
+            let older = self.own.early.unshown.take_older_than(&message);
+            for hash in older.into_iter().chain([message.hash()]) {
                 self.show_early_in_order(&hash.event_id())?;
             }
         }
@@ -100,7 +120,7 @@ impl Timeline<'_> {
     /// Says whether `id` is pending and was yet to be considered.
     fn take_up(&mut self, id: &EventId) -> bool {
         let Some(waiting) = self.base.pending.get(id) else { return false };
-        let was_unshown = self.own.early.unshown.0.remove(&key(&waiting.event)).is_some();
+        let was_unshown = self.own.early.unshown.remove(&key(&waiting.event));
         self.base.pending.mark_waiting_for_state(id) || was_unshown
     }
 }

@@ -6,12 +6,13 @@
 //! [notice](crate::engine::base::agenda::gap_notices).
 
 use std::{
-    collections::{BTreeMap, HashSet, VecDeque},
+    collections::{BTreeMap, HashSet, VecDeque, btree_map::Entry},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
-use ruma::{EventId, OwnedEventId, OwnedServerName};
-use wade_graph::{Graph, Pdu};
+use ruma::{EventId, OwnedEventId};
+use wade_graph::{Event, Graph, Pdu};
 use wade_store::rooms::LogIndex;
 
 use super::Timeline;
@@ -21,7 +22,6 @@ use crate::{
     engine::base::{Arrival, Saved, impl_part},
     join_boundary::seems_newer,
     room_fields::{AfterGaps, OPEN_GAPS_FIELD, STALLED_GAPS_FIELD},
-    state_settings::moderators_in,
 };
 
 /// How long a gap stays open while nothing comes: time to ask several servers, and for their keys.
@@ -47,6 +47,8 @@ pub(crate) struct OpenGaps {
 }
 
 struct Times {
+    /// The one after the gap.
+    message: Option<Arc<Event>>,
     /// When it was opened, or a witness's event last came.
     vouched_for: Instant,
     last_progress: Instant,
@@ -132,31 +134,35 @@ impl Timeline<'_> {
 
     /// Closes the gaps that have had their time.
     pub(super) fn close_stalled_gaps(&mut self, now: Instant) -> Result<()> {
-        let mut witnesses = Vec::new();
-        if !self.own.open_gaps.rows.is_empty() {
-            let moderators =
-                moderators_in(&self.base.buffer, self.base.version, self.present.current.state())?;
-            witnesses.extend(moderators.iter().map(|user| user.server_name().to_owned()));
-            witnesses.extend(self.base.join.via().iter().cloned());
-        }
         let arrivals = self.base.pending.take_moved_on();
-        for (row, message) in self.own.open_gaps.rows.clone() {
-            let message = self
-                .base
-                .buffer
-                .find(&message)?
-                .map(|it| self.base.buffer.event(it))
-                .transpose()?;
-            let gaps = &mut self.own.open_gaps;
-            let times = gaps.times.entry(row).or_insert(Times {
-                vouched_for: now,
-                last_progress: now,
-                built_on: None,
-            });
+        if self.own.open_gaps.rows.is_empty() {
+            return Ok(());
+        }
+        let moderators = self.base.moderators_in(self.present.current.state())?;
+        let via = self.base.join.via();
+        let is_by_a_witness = |event: &Pdu| {
+            let witnesses = moderators.iter().map(|user| user.server_name());
+            witnesses.chain(via.iter().map(|it| &**it)).any(|it| event.author() == Some(it))
+        };
+        let gaps = &mut self.own.open_gaps;
+        for (&row, message) in gaps.rows.iter() {
+            let times = match gaps.times.entry(row) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(new) => {
+                    let index = self.base.buffer.find(message)?;
+                    let message = index.map(|it| self.base.buffer.event(it)).transpose()?;
+                    new.insert(Times {
+                        message,
+                        vouched_for: now,
+                        last_progress: now,
+                        built_on: None,
+                    })
+                }
+            };
             for (event, arrival) in &arrivals {
-                if message.as_ref().is_some_and(|message| may_precede(event, *arrival, message)) {
+                if times.message.as_ref().is_some_and(|it| may_precede(event, *arrival, it)) {
                     times.last_progress = now;
-                    if witnesses.iter().any(|witness| event.author() == Some(witness)) {
+                    if times.vouched_for < now && is_by_a_witness(event) {
                         times.vouched_for = now;
                     }
                 }
@@ -165,14 +171,12 @@ impl Timeline<'_> {
                 times.last_progress = now;
             }
         }
-        for (row, message) in self.own.open_gaps.rows.clone() {
+        let due = gaps.rows.iter().filter(|(row, _)| gaps.times[row].closes() <= now);
+        for (row, message) in Vec::from_iter(due.map(|(&row, id)| (row, id.clone()))) {
             let times = &self.own.open_gaps.times[&row];
-            if now < times.closes() {
-                continue;
-            }
             // If every peer has gone for good, the history that we hold must not be out of reach.
             if now < times.last_progress + LONGEST
-                && self.is_built_on(message.clone(), &witnesses)?
+                && self.is_built_on(message.clone(), is_by_a_witness)?
             {
                 self.own.open_gaps.times.entry(row).and_modify(|it| it.built_on = Some(now));
             } else {
@@ -182,12 +186,12 @@ impl Timeline<'_> {
         Ok(())
     }
 
-    /// Whether one of `witnesses` has signed `message`, or a descendant that waits with it. That witness has
+    /// Whether a witness has signed `message`, or a descendant that waits with it. That witness has
     /// the missing events or a state, so the wait ends once it has given us either, or is found to have neither.
     fn is_built_on(
         &mut self,
         message: OwnedEventId,
-        witnesses: &[OwnedServerName],
+        is_by_a_witness: impl Fn(&Pdu) -> bool,
     ) -> Result<bool> {
         let (mut seen, mut unvisited) = (HashSet::new(), VecDeque::from([message]));
         while let Some(id) = unvisited.pop_front().filter(|_| seen.len() < MOST_SEARCHED) {
@@ -196,7 +200,7 @@ impl Timeline<'_> {
             };
             if !seen.insert(event.hash()) {
                 continue;
-            } else if witnesses.iter().any(|witness| event.author() == Some(witness)) {
+            } else if is_by_a_witness(&event) {
                 let grounds = self.base.buffer.find_meta(&id)?.map(|(_, meta)| meta.grounds);
                 return Ok(grounds.is_none_or(|it| it.known_ancestor.is_none()));
             }
@@ -213,8 +217,9 @@ impl Timeline<'_> {
             return Ok(());
         }
         let all = self.own.open_gaps.rows.iter().chain(self.own.open_gaps.stalled.iter());
-        for (row, message) in Vec::from_iter(all.map(|(&row, id)| (row, id.clone()))) {
-            if self.base.pending.get(&message).is_some() || self.awaits_the_fill(&message)? {
+        let rest = all.filter(|(_, message)| self.base.pending.get(message).is_none());
+        for (row, message) in Vec::from_iter(rest.map(|(&row, id)| (row, id.clone()))) {
+            if self.awaits_the_fill(&message)? {
                 continue;
             } else if self.own.open_gaps.rows.contains_key(&row) {
                 self.own.open_gaps.close(row);

@@ -14,7 +14,6 @@ use crate::{
     Result, ancestry,
     ancestry::Next,
     engine::base::{Waiting, weight},
-    state_settings::moderators_in,
 };
 
 /// An honest gap closes within this many [reviews](Corrections::review_waiting), unless it is huge. To
@@ -92,8 +91,7 @@ impl Corrections<'_> {
     pub(crate) fn review_waiting(&mut self) -> Result<()> {
         let progress = self.base.pending.take_progress();
         let of = |server: &ServerName| progress.get(server).copied().unwrap_or(0);
-        let moderators =
-            moderators_in(&self.base.buffer, self.base.version, self.present.current.state())?;
+        let moderators = self.base.moderators_in(self.present.current.state())?;
         let trusted = BTreeSet::from_iter(moderators.iter().map(|user| user.server_name()));
         // Any member can make up ancestors, so what else it serves buys time only for its own events.
         let in_room: usize = trusted.into_iter().map(of).sum();

@@ -7,7 +7,7 @@ use wade_graph::{AuthEvents, Membership, Slot};
 
 use crate::{
     MAX_MODERATORS, Result, View,
-    state_settings::{is_public_in, moderators_in},
+    state_settings::{Moderators, is_public_in, moderators_in},
 };
 
 impl View {
@@ -19,8 +19,8 @@ impl View {
     /// The moderators on `server` who are in the room, or whom partial state has omitted.
     pub(super) fn moderators_on(&self, server: &ServerName) -> Result<Vec<OwnedUserId>> {
         let mut joined = Vec::new();
-        for user in self.moderators()?.into_iter().filter(|user| user.server_name() == server) {
-            joined.extend(self.may_be_in(&user)?.then_some(user));
+        for user in self.moderators()?.iter().filter(|user| user.server_name() == server) {
+            joined.extend(self.may_be_in(user)?.then(|| user.clone()));
         }
         Ok(joined)
     }
@@ -33,7 +33,7 @@ impl View {
         if !self.is_public()? {
             return Ok(servers);
         }
-        for user in self.moderators()? {
+        for user in self.moderators()?.iter() {
             let server = user.server_name();
             if servers.len() < MAX_MODERATORS
                 && server != self.status.us
@@ -56,10 +56,10 @@ impl View {
         let (levels, version) = (self.confirmed_levels()?, self.version());
         let Some(theirs) = self.moderators_on(server)?.into_iter().next() else { return Ok(false) };
         let power = levels.power_of(version, &theirs);
-        for user in self.moderators()? {
-            if levels.power_of(version, &user) <= power {
+        for user in self.moderators()?.iter() {
+            if levels.power_of(version, user) <= power {
                 break;
-            } else if self.may_be_in(&user)? {
+            } else if self.may_be_in(user)? {
                 return Ok(false);
             }
         }
@@ -77,8 +77,8 @@ impl View {
         Ok(self.moderators_on(server)?.iter().any(|it| levels.may_remove(self.version(), it, user)))
     }
 
-    pub(super) fn moderators(&self) -> Result<Vec<OwnedUserId>> {
-        moderators_in(self, self.version(), self.status.confirmed_state)
+    pub(super) fn moderators(&self) -> Result<Moderators> {
+        moderators_in(&self.cache, self, self.status.confirmed_state)
     }
 
     /// The servers of the users who have more power than most, whether or not they are in the room.
@@ -107,8 +107,9 @@ impl View {
     pub fn moderators_servers(&self, limit: usize) -> Result<Vec<OwnedServerName>> {
         let status = self.status();
         let state = status.confirmed_state;
-        let mut moderators = self.moderators()?;
-        moderators.sort_by_key(|user| !status.destinations.contains(user.server_name()));
+        let all = self.moderators()?;
+        let mut moderators = Vec::from_iter(all.iter());
+        moderators.sort_by_cached_key(|user| !status.destinations.contains(user.server_name()));
         let mut servers = Vec::<OwnedServerName>::new();
         for user in moderators {
             let server = user.server_name();
@@ -120,7 +121,7 @@ impl View {
             if !may_be_in || *server == status.us || servers.iter().any(|other| other == server) {
                 continue;
             }
-            let is_in = match state.get(self, Slot::member(&user))? {
+            let is_in = match state.get(self, Slot::member(user))? {
                 Some(entry) => entry.membership == Some(Membership::Join),
                 None => status.state.is_partial(),
             };

@@ -89,7 +89,7 @@ impl View {
     fn is_heard_under(&self, seal: &Seal, server: &ServerName) -> Result<bool> {
         let field = via_field(seal.log_end.participation());
         let via: Option<Vec<OwnedServerName>> = self.store().room_field(self.number(), &field)?;
-        let moderators = moderators_in(self, self.version(), seal.state)?;
+        let moderators = moderators_in(&self.cache, self, seal.state)?;
         let was_named = via.iter().flatten().any(|it| it == server)
             || moderators.iter().any(|user| user.server_name() == server);
         Ok(seal.servers.contains(server)

@@ -144,10 +144,10 @@ impl View {
     /// is a lie, it loses in the first merge, and yet a forged ban on the same branch would count and then win.
     pub fn has_a_departed_moderator(&self, event: EventIndex) -> Result<bool> {
         let Some(supplied) = self.meta(event)?.supplied_state else { return Ok(false) };
-        for user in moderators_in(self, self.version(), supplied)? {
+        for user in moderators_in(&self.cache, self, supplied)?.iter() {
             let is_in = |state: State| -> Result<_> {
                 Ok(state
-                    .get(self, Slot::member(&user))?
+                    .get(self, Slot::member(user))?
                     .is_some_and(|it| it.membership == Some(Membership::Join)))
             };
             if is_in(supplied)? && !is_in(self.status.state.known())? {

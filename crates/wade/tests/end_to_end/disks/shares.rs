@@ -92,6 +92,25 @@ async fn a_room_that_has_filled_its_space_takes_no_joins_backlog_or_receipts_in_
 }
 
 #[tokio::test]
+async fn a_backlog_does_not_outgrow_the_space_between_two_measurements() {
+    let world = World::new();
+    let (home, eves) = tokio::join!(with_16_mib(&world), Puppet::new(&world));
+    let ada = home.user("ada").await;
+    let room = ada.create_public_room().await;
+    let eve = Member::join_through(eves, &home, &ada, &room).await;
+    let message = |()| eve.message(&room, std::slice::from_ref(&eve.join), &noise());
+    let backlog = Vec::from_iter((0..60).map(|_| [(); 5].map(message)));
+
+    for few in backlog {
+        let answer = push(&eve.server, home.name(), few).await;
+        if answer.status != 200 {
+            return drop(answer.refused(429, "M_LIMIT_EXCEEDED"));
+        }
+    }
+    panic!("18 MB were taken");
+}
+
+#[tokio::test]
 async fn a_member_cannot_fill_the_disk_with_messages_for_an_absent_device() {
     let world = World::new();
     let (home, eves, honest) =

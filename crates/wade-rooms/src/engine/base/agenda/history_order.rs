@@ -168,9 +168,8 @@ impl Base {
     /// The first place before which `event` is awaited, or one of its pending descendants.
     pub(crate) fn awaited_before(&self, event: &Pdu) -> Option<HistoryIndex> {
         let awaited = Some(&self.agenda.history_order.awaited.0).filter(|it| !it.is_empty())?;
-        let children = self.pending.children_of(event.id());
-        let ids = children.iter().map(|(child, _)| &**child).chain([event.id()]);
-        let places = ids.filter_map(|id| self.pending.get(id)?.descendants.before);
+        let all = self.pending.waiting_children(event.id()).chain(self.pending.get(event.id()));
+        let places = all.filter_map(|it| it.descendants.before);
         places.chain(awaited.get(&event.hash()).copied()).min()
     }
 }

@@ -15,7 +15,6 @@ use crate::{
     ancestry::{Descent, any_descends},
     dummy::dummy_of,
     engine::{Engine, base::Arrival},
-    state_settings::moderators_in,
 };
 
 /// How many of our members are tried as the sender, beside our moderators.
@@ -121,7 +120,7 @@ impl Engine {
     /// Our moderators come first, since in some rooms nobody else may send.
     fn possible_senders(&self) -> Result<Vec<OwnedUserId>> {
         let state = self.present.current.state();
-        let mut senders = moderators_in(&self.base.buffer, self.base.version, state)?;
+        let mut senders = self.base.moderators_in(state)?.to_vec();
         senders.retain(|user| user.server_name() == self.base.identity.server_name);
         let enough = senders.len() + MAX_SENDERS;
         for entry in state.entries(&self.base.buffer, self.base.local_prefix()) {

@@ -169,7 +169,7 @@ impl Tracker<'_> {
                 sighting.spooled.into_iter().for_each(|it| shown.add_pushed(&server, it.1, now));
                 sighting.spooled_settings.into_iter().for_each(|it| shown.add_setting(Some(it)));
             } else {
-                sighting.heads.into_iter().for_each(|it| self.hear_stand_in(&server, it));
+                sighting.heads.into_iter().try_for_each(|it| self.hear_stand_in(&server, it))?;
                 self.own.shown.give_up_heads(&server, sighting.unusable);
             }
             sighting.spooled_change.into_iter().for_each(|it| self.add_spooled_change(it));

@@ -16,8 +16,8 @@ use crate::{
     KeySearch, NeededAs, Result,
     backlog::{Backlog, Since, is_closable},
     cache::ReadCache,
-    engine::base::{Levels, Part},
-    state_settings::moderators_in,
+    engine::base::Part,
+    state_settings::Moderators,
 };
 
 const FIELD: &str = "what witnesses have shown";
@@ -74,8 +74,6 @@ pub(super) struct Shown {
     unusable: BTreeMap<OwnedServerName, BTreeSet<EventHash>>,
     /// The latest change to each closable setting that a witness has signed.
     settings: BTreeMap<Slot, EventHash>,
-    /// The servers with a moderator, by these levels.
-    moderators: Option<(Levels, BTreeSet<OwnedServerName>)>,
     stand_ins: StandIns,
     progress_at: Option<Instant>,
     backlog: Backlog,
@@ -253,33 +251,35 @@ impl Tracker<'_> {
         if !is_in || self.base.join.via().iter().any(|it| it == server) {
             return Ok(is_in);
         }
+        Ok(self.moderators()?.iter().any(|user| user.server_name() == server))
+    }
+
+    fn moderators(&self) -> Result<Moderators> {
         let state = self.base.join.confirmed_state().unwrap_or(self.present.current.state());
-        let levels = self.base.levels_in(state)?;
-        if self.own.shown.moderators.as_ref().is_none_or(|(known, _)| *known != levels) {
-            let users = moderators_in(&self.base.buffer, self.base.version, state)?;
-            let servers = users.iter().map(|user| user.server_name().to_owned());
-            self.own.shown.moderators = Some((levels, servers.collect()));
-        }
-        Ok(self.own.shown.moderators.iter().any(|(_, all)| all.contains(server)))
+        self.base.moderators_in(state)
     }
 
     /// `member` is no witness, and has named its `heads`.
-    pub(super) fn hear_stand_in(&mut self, member: &ServerName, heads: Vec<EventHash>) {
+    pub(super) fn hear_stand_in(
+        &mut self,
+        member: &ServerName,
+        heads: Vec<EventHash>,
+    ) -> Result<()> {
         let (shown, now) = (&self.own.shown, self.own.now);
         let is_new = !shown.accounts.contains_key(&(member.to_owned(), ShownAs::MembersHeads));
         if shown.stand_ins == StandIns::NotNeeded
             || is_new && shown.accounts.len() >= MOST_STAND_INS
             || !self.is_member(member)
         {
-            return;
+            return Ok(());
         }
         // If all moderators are ours, no backlog has anything that a change could undo.
-        let mut moderators = self.own.shown.moderators.iter().flat_map(|(_, all)| all);
-        if moderators.any(|it| self.is_member(it))
+        if self.moderators()?.iter().any(|user| self.is_member(user.server_name()))
             && (self.own.shown.heeds_stand_ins(now) || !is_new)
         {
             self.own.shown.set_heads_as(ShownAs::MembersHeads, member, heads, now);
         }
+        Ok(())
     }
 
     pub(super) fn is_member(&self, server: &ServerName) -> bool {
