@@ -246,6 +246,7 @@ pub(crate) enum Kind {
     Destroy,
     Restart,
     Pause,
+    Starve,
     PowerLoss,
     FullDisk,
     OldDisk,

@@ -183,6 +183,8 @@ pub enum FaultKind {
     /// A clean stop, and a start.
     Restart,
     Pause,
+    /// It had a fifth of a core, which is less than the busiest room takes. That excuses only a newcomer's late reading.
+    Starve,
     PowerLoss,
     /// The active process was killed while another stood by.
     Failover,
@@ -224,7 +226,11 @@ impl FaultKind {
     pub(crate) fn is_outage(&self) -> bool {
         !matches!(
             self,
-            Self::Slow { .. } | Self::ClockSkew { .. } | Self::Mislead { .. } | Self::Surge
+            Self::Starve
+                | Self::Slow { .. }
+                | Self::ClockSkew { .. }
+                | Self::Mislead { .. }
+                | Self::Surge
         )
     }
 }
@@ -235,6 +241,7 @@ impl fmt::Display for FaultKind {
             Self::Kill => f.write_str("kill"),
             Self::Restart => f.write_str("restart"),
             Self::Pause => f.write_str("pause"),
+            Self::Starve => f.write_str("starvation"),
             Self::PowerLoss => f.write_str("power loss"),
             Self::Failover => f.write_str("failover"),
             Self::FullDisk => f.write_str("full disk"),

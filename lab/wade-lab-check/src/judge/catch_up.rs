@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Error,
-    history::{Push, Time, Usage},
+    history::{Fault, FaultKind, Push, Time, Usage},
     oracle::Ix,
 };
 
@@ -75,10 +75,11 @@ pub(crate) fn return_times(case: &Case, sightings: &Sightings) -> Vec<Duration> 
     absences(case).into_iter().filter(|_| case.history.run.aims.catch_up).map(time).collect()
 }
 
-/// For each real server, from the start of its first outage to the end of its last.
+/// For each real server, from the start of its first outage to the end of its last. To be starved counts as one.
 fn absences<'h>(case: &Case<'h>) -> BTreeMap<&'h str, Range<Time>> {
     let mut absences = BTreeMap::new();
-    for fault in case.history.faults.iter().filter(|fault| fault.kind.is_outage()) {
+    let sets_back = |it: &&Fault| it.kind.is_outage() || it.kind == FaultKind::Starve;
+    for fault in case.history.faults.iter().filter(sets_back) {
         let Some(until) = fault.until else { continue };
         for server in fault.servers.iter().filter(|server| case.is_real(server)) {
             let away = absences.entry(server.as_str()).or_insert(fault.from..until);

@@ -216,6 +216,7 @@ impl Judge<'_> {
                 && deadline < participation.until
                 && case.has_resident(join, made.due, deadline)
                 && case.outages.connected(&join.server, source, made.due, deadline)
+                && !case.outages.is_starved(&join.server, made.due, deadline)
             {
                 let waited = next.unwrap_or(&case.end).since(since);
                 let event = case.oracle.graph.describe(ix);

@@ -59,6 +59,11 @@ impl Outages {
         })
     }
 
+    pub(super) fn is_starved(&self, server: &str, from: Time, until: Time) -> bool {
+        let during = |it: &&Fault| it.from < until && it.until.is_none_or(|end| from < end);
+        self.of(server).filter(during).any(|fault| fault.kind == FaultKind::Starve)
+    }
+
     /// Whether a server had been given an old or an empty disk before `at`.
     pub(super) fn has_gone_back(&self, server: &str, at: Time) -> bool {
         self.disk_destroyed(server, Time(0), at).is_some_and(|lost| lost < at)

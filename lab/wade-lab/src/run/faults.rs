@@ -17,7 +17,7 @@ use wade_lab_check::history::{Failure, Fault, FaultKind, Id, Recovery, Time};
 use wade_lab_faults::{Cut, HostId, Link, Status};
 use wade_lab_room::{Misbehaviour, Mischief, Scope};
 
-use super::{Lab, failover, joiner, meter, upsets};
+use super::{Lab, failover, joiner, meter, starving::starve, upsets};
 use crate::{
     client::Draft,
     node::{KEY_FILE, Node},
@@ -196,6 +196,7 @@ async fn befall(lab: &Lab, node: &Node, mishap: &Mishap, lasting: Duration) -> F
         Mishap::Destroy => FaultKind::Destroy,
         Mishap::Restart => FaultKind::Restart,
         Mishap::Pause => FaultKind::Pause,
+        Mishap::Starve => FaultKind::Starve,
         Mishap::PowerLoss => FaultKind::PowerLoss,
         Mishap::FullDisk => FaultKind::FullDisk,
         Mishap::OldDisk => FaultKind::OldDisk { copied: lab.recorder.now() },
@@ -251,6 +252,9 @@ async fn suffer(
             fault.evidence = Some("every thread stopped".into());
             sleep(lasting).await;
             process().await.resume()?;
+        }
+        Mishap::Starve => {
+            fault.evidence = counted(starve(node, lasting).await?, "stops for want of CPU time");
         }
         Mishap::PowerLoss => lose_power(lab, node, lasting, fault).await?,
         Mishap::FullDisk => {

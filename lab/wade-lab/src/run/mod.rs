@@ -23,6 +23,7 @@ mod setup;
 mod side_room;
 mod sockets;
 mod stages;
+mod starving;
 mod untold;
 mod upsets;
 mod work;
