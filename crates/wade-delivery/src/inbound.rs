@@ -228,7 +228,16 @@ impl Inbox {
         origin: &OwnedServerName,
     ) -> Result<Report> {
         let bytes = pdus.iter().map(|pdu| pdu.get().len()).sum();
-        let _ticket = self.admission.admit(&id, origin, bytes).ok_or(Error::Busy)?;
+        let is_in = |room: Room| room.watch().borrow().destinations.contains(origin);
+        let ticket = if matches!(route, Route::Transaction)
+            && !self.peer_clients.keys.shares(origin, Extension::Heads)
+            && self.rooms.get(&id).is_some_and(is_in)
+        {
+            self.admission.admit_in_turn(&id, origin, bytes).await
+        } else {
+            self.admission.admit(&id, origin, bytes)
+        };
+        let _ticket = ticket.ok_or(Error::Busy)?;
         let is_live = || self.rooms.get(&id).is_some_and(|room| room.watch().borrow().is_live());
         if !is_live() {
             // The room starts sending when the resident has taken our join, before we have.

@@ -13,7 +13,8 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use wade_store::rooms::SpoolKey;
+use ruma::MilliSecondsSinceUnixEpoch;
+use wade_store::rooms::{SpoolKey, Spooled};
 
 use crate::{Result, View};
 
@@ -106,11 +107,18 @@ impl Lag {
 
     /// Whether the room lacks what a witness has shown, is slow to take what it is given, or has events that wait on disk.
     pub fn has_backlog(&self, view: &View) -> Result<bool> {
-        let spooled = || view.store().spooled(view.number(), SpoolKey::default(), u64::MAX, 1);
         Ok(view.status().backlog.is_overdue()
             || self.lasts_until().is_some()
             || self.events_left() > 0
-            || !spooled()?.is_empty())
+            || first_spooled(view)?.is_some())
+    }
+
+    /// How far behind that is. The heads alone do not tell, since each of our users' events replaces them with a new one.
+    pub fn age_of_backlog(view: &View) -> Result<Duration> {
+        let now = MilliSecondsSinceUnixEpoch::now().get();
+        let age = |it: Spooled| now.saturating_sub(it.event.origin_server_ts().get()).into();
+        let spooled = Duration::from_millis(first_spooled(view)?.map_or(0, age));
+        Ok(view.age_of_oldest_head()?.max(spooled))
     }
 
     /// Whether the room is behind, and not for longer than one backlog would explain.
@@ -126,6 +134,10 @@ impl Lag {
         let behind = self.at(now).unwrap_or(now..now);
         *self.behind.lock() = Some(behind.start..behind.end.max(now + time));
     }
+}
+
+fn first_spooled(view: &View) -> Result<Option<Spooled>> {
+    Ok(view.store().spooled(view.number(), SpoolKey::default(), u64::MAX, 1)?.pop())
 }
 
 #[cfg(test)]

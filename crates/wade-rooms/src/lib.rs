@@ -124,7 +124,7 @@ pub use self::{
     prechecked::Prechecked,
     removal::Removal,
     restrictions::ReportedRemoval,
-    room::{Comparison, Derived, JoinAnswer, PolicyClient, Room, SuppliedState},
+    room::{Comparison, Derived, JoinAnswer, PolicyClient, Room, SuppliedState, WINDOW},
     rooms::Rooms,
     send_gate::SendBlock,
     skeleton::Skeleton,

@@ -10,6 +10,7 @@ mod receiving;
 mod sending;
 mod spooled;
 mod supplied_states;
+mod window;
 
 use std::{
     sync::Arc,
@@ -30,6 +31,7 @@ pub use self::{
     joining::JoinAnswer,
     policy::PolicyClient,
     supplied_states::{Comparison, SuppliedState},
+    window::WINDOW,
 };
 use crate::{
     Lag, Result, Status, View,
@@ -56,6 +58,7 @@ pub struct Room {
     senders: Arc<Turns<OwnedUserId>>,
     lag: Lag,
     behind: Arc<behind::Behind>,
+    window: Arc<window::Window>,
     request: behind::Request,
     opened: Arc<Mutex<Option<Instant>>>,
     /// See [`Self::dated`].
@@ -84,6 +87,7 @@ impl Room {
             senders: Turns::new(1).into(),
             lag,
             behind: Arc::default(),
+            window: Arc::default(),
             request: behind::Request::default(),
             opened: Arc::default(),
             date: None,

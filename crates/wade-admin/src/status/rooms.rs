@@ -111,7 +111,7 @@ impl Corrections {
 }
 
 pub(super) fn backlog(view: &View, lag: &Lag) -> Result<Option<Duration>> {
-    lag.has_backlog(view)?.then(|| view.age_of_oldest_head()).transpose()
+    lag.has_backlog(view)?.then(|| Lag::age_of_backlog(view)).transpose()
 }
 
 fn members(view: &View) -> Result<u32> {

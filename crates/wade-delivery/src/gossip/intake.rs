@@ -178,7 +178,11 @@ impl Worker {
             outcome.map_or_else(|why| refused.push(why), |event| verified.push(event));
         }
         if !verified.is_empty() && self.room.watch().borrow().is_live() {
-            self.room.receive(verified, neighbour.clone(), Arrival::Pushed).await?;
+            if self.room.has_credit() && !self.room.is_short() {
+                self.room.receive(verified, neighbour.clone(), Arrival::Pushed).await?;
+            } else {
+                self.parts.inbox.spool.receive(&self.room, verified, neighbour, None).await?;
+            }
         }
         for why in refused {
             match why {

@@ -7,6 +7,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
+use tokio::sync::Notify;
 use wade_limits::{
     Exceeded,
     members::{ALWAYS_WELCOME_BYTES, ARRIVING_IN_ROOM_BYTES, ARRIVING_TRANSACTIONS},
@@ -20,6 +21,7 @@ pub(super) struct Admission(Arc<Mutex<HashMap<OwnedRoomId, Load>>>);
 struct Load {
     bytes: usize,
     by_origin: HashMap<OwnedServerName, usize>,
+    has_shrunk: Arc<Notify>,
 }
 
 /// Counts against its room and origin until it is dropped.
@@ -42,7 +44,7 @@ impl Admission {
         let waiting = load.by_origin.get(origin).copied().unwrap_or(0);
         // A server's first may fill the room, but its further ones leave half to the others.
         let is_welcome = match waiting {
-            0 => load.bytes < ARRIVING_IN_ROOM_BYTES || bytes <= ALWAYS_WELCOME_BYTES,
+            0 => load.has_space_for_a_first(bytes),
             1..ARRIVING_TRANSACTIONS => load.bytes + bytes <= ARRIVING_IN_ROOM_BYTES / 2,
             _ => false,
         };
@@ -55,6 +57,38 @@ impl Admission {
             Ticket { admission: self, room, origin, bytes }
         })
     }
+
+    /// For a server that takes a refusal for an outage. It waits for others' transactions, and is refused only for its own.
+    pub(super) async fn admit_in_turn<'a>(
+        &'a self,
+        room: &'a RoomId,
+        origin: &'a ServerName,
+        bytes: usize,
+    ) -> Option<Ticket<'a>> {
+        let is_alone = |load: &Load| !load.by_origin.contains_key(origin);
+        if !self.0.lock().get(room).is_none_or(is_alone) {
+            return self.admit(room, origin, bytes);
+        }
+        let mut ticket = self.admit(room, origin, 0)?;
+        loop {
+            let has_shrunk = {
+                let mut rooms = self.0.lock();
+                let load = rooms.get_mut(room)?;
+                if load.has_space_for_a_first(bytes) {
+                    (load.bytes, ticket.bytes) = (load.bytes + bytes, bytes);
+                    return Some(ticket);
+                }
+                load.has_shrunk.clone().notified_owned()
+            };
+            has_shrunk.await;
+        }
+    }
+}
+
+impl Load {
+    fn has_space_for_a_first(&self, bytes: usize) -> bool {
+        self.bytes < ARRIVING_IN_ROOM_BYTES || bytes <= ALWAYS_WELCOME_BYTES
+    }
 }
 
 impl Drop for Ticket<'_> {
@@ -62,6 +96,9 @@ impl Drop for Ticket<'_> {
         let mut rooms = self.admission.0.lock();
         let Some(load) = rooms.get_mut(self.room) else { return };
         load.bytes -= self.bytes;
+        if load.bytes < ARRIVING_IN_ROOM_BYTES {
+            load.has_shrunk.notify_waiters();
+        }
         match load.by_origin.get_mut(self.origin) {
             Some(waiting @ 2..) => *waiting -= 1,
             _ => drop(load.by_origin.remove(self.origin)),
@@ -101,5 +138,19 @@ mod tests {
 
         assert!(admission.admit(room, server_name!("modest"), 1000).is_some());
         assert!(admission.admit(room_id!("!calm:hub"), &names[0], FULL_TRANSACTION).is_some());
+    }
+
+    #[tokio::test]
+    async fn a_plain_member_waits_for_a_full_room_and_is_refused_only_for_its_own_flood() {
+        let (admission, room) = (Admission::default(), room_id!("!busy:hub"));
+        let full = admission.admit(room, server_name!("other"), ARRIVING_IN_ROOM_BYTES);
+        let push = || admission.admit_in_turn(room, server_name!("plain"), FULL_TRANSACTION);
+        let mut first = std::pin::pin!(push());
+        assert!(futures_util::FutureExt::now_or_never(&mut first).is_none());
+        assert!(push().await.is_none());
+
+        drop(full);
+        assert!(first.await.is_some());
+        assert!(admission.0.lock().is_empty());
     }
 }

@@ -5,19 +5,22 @@
 //! for. So what is far ahead of the heads is stored and acknowledged, and a [`feeder`] gives it to the
 //! room oldest first. It then costs no more than a live event, however long the backlog is.
 //!
+//! A room that is short of time, or has no [credit](Room::has_credit), is given its events in the same way.
+//!
 //! Depths and times are their senders' claims. Here they decide only when the room is given an event,
 //! and never what becomes of it.
 
 mod feeder;
-mod strain;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::HashMap,
-    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
+    time::Duration,
 };
 
 use futures_util::future::OptionFuture;
@@ -41,13 +44,21 @@ const NEAR: u64 = 100;
 /// The same under partial state. Most events then wait a few seconds for their senders' member events,
 /// and the heads with them. If the next were spooled meanwhile, they would begin that wait only afterwards.
 const NEAR_FOR_A_NEWCOMER: u64 = 10 * NEAR;
+/// The same without credit. That is enough for the oldest of what the pending events lack.
+const NEXT: u64 = NEAR / 10;
 
 /// Where depth has stopped growing, so many milliseconds count as a generation.
 const GENERATION_MS: u64 = 50;
 
-/// A transaction costs more than its events, and a server sends no other until it is answered. So a strained
-/// room answers one with fewer events than this only at its deadline, and the next then has more.
+/// A transaction costs more than its events, and a server sends no other until it is answered. So a room that has
+/// been short for more than a moment answers one with fewer events than this only at its deadline, and the next has more.
 const FEW: usize = 25;
+const A_MOMENT: Duration = Duration::from_secs(2);
+/// Those are written together, this often, so that they share a commit.
+const TICK: Duration = Duration::from_millis(250);
+
+/// A room whose writer does not come to a transaction within this time is short.
+const SLOW_WRITER: Duration = Duration::from_secs(1);
 
 /// A room that is behind has each of hundreds of transactions sorted. Our users' reads, and the resync's,
 /// do not queue behind those.
@@ -108,41 +119,45 @@ impl Spool {
         self.feeders.lock().get(room.id()).is_some_and(|feeder| feeder.has_more())
     }
 
-    /// Whether `room` is taking its spooled events as fast as it can, and that is slow.
-    pub(crate) fn strains(&self, room: &Room) -> bool {
-        self.feeders.lock().get(room.id()).is_some_and(|feeder| feeder.is_strained())
-    }
-
     /// Gives `room` the `events` that `origin` has pushed, now or later, and returns once they are on
-    /// disk. If the room has not taken them by `deadline`, they are spooled wherever they belong.
+    /// disk. If the room has not come to them by `deadline`, they are spooled wherever they belong.
     /// Gives those that are too old to keep.
     pub(crate) async fn receive(
         &self,
         room: &Room,
-        events: Vec<Verified>,
+        mut events: Vec<Verified>,
         origin: &OwnedServerName,
         deadline: Option<Instant>,
     ) -> Result<Vec<OwnedEventId>> {
-        if !may_be_spooled(room, &events, origin) {
+        let has_credit = room.has_credit();
+        let is_urgent = |event: &Verified| room.needs_at_once(event);
+        if !has_a_share(room, origin)
+            || has_credit && !room.is_short() && events.iter().any(is_urgent)
+        {
             return room.receive_transaction(events, origin.clone()).await;
         }
+        let urgent = Vec::from_iter(events.extract_if(.., |event| is_urgent(event)));
         let feeder = self.feeder(room);
-        if let Some(deadline) = deadline.filter(|_| feeder.is_room_slow())
-            && self.put(room, events.clone(), origin).await?
+        if let Some((deadline, shortage)) = deadline.zip(room.shortage())
+            && let Some(first) = events.iter().map(|event| place(event)).min()
+            && let is_held = events.len() < FEW
+            && shortage.start.elapsed() > A_MOMENT
+            && let at = is_held.then(|| next_tick(shortage.start))
+            && self.put_at(at, room, events.clone(), origin).await?
         {
-            if events.len() < FEW && feeder.is_strained() {
+            let too_old = self.give_now(room, urgent, origin, None).await?;
+            if is_held {
                 time::sleep_until(deadline).await;
             }
-            return Ok(Vec::new());
+            time::timeout_at(deadline, feeder.hold_up_if_overtaking(first)).await.ok();
+            return Ok(too_old);
         }
-        let (ready, far_ahead) = split(&self.store, room, &feeder, events).await?;
-        let mut too_old = Vec::new();
-        if !ready.is_empty() {
-            too_old = self.give_now(room, ready, origin, deadline).await?;
-        }
+        let (ready, far_ahead) = split(&self.store, room, &feeder, events, has_credit).await?;
+        let mut too_old = self.give_now(room, ready, origin, deadline).await?;
         if !far_ahead.is_empty() && !self.put(room, far_ahead.clone(), origin).await? {
-            too_old.extend(room.receive_transaction(far_ahead, origin.clone()).await?);
+            too_old.extend(self.give_now(room, far_ahead, origin, None).await?);
         }
+        too_old.extend(self.give_now(room, urgent, origin, None).await?);
         Ok(too_old)
     }
 
@@ -153,24 +168,25 @@ impl Spool {
         origin: &OwnedServerName,
         deadline: Option<Instant>,
     ) -> Result<Vec<OwnedEventId>> {
-        let feeder = self.feeder(room);
-        let (copy, copies, from) = (room.clone(), events.clone(), origin.clone());
-        let mut taking = Box::pin(async move { copy.receive_transaction(copies, from).await });
-        let overdue = pin!(OptionFuture::from(deadline.map(time::sleep_until)));
-        tokio::select! {
-            biased;
-            outcome = &mut taking => {
-                // Its quota in memory has shrunk through no fault of its own.
-                let is_crowded_out = matches!(outcome, Err(Error::Busy)) && memory::is_short();
-                let is_spooled = is_crowded_out && deadline.is_some() && self.put(room, events, origin).await?;
-                return if is_spooled { Ok(Vec::new()) } else { outcome };
-            }
-            Some(()) = overdue => {}
+        if events.is_empty() {
+            return Ok(Vec::new());
         }
-        let taking = spawn(feeder.count_as_slow_during(taking));
-        match self.put(room, events, origin).await? {
+        let Some(deadline) = deadline else {
+            return room.receive_transaction(events, origin.clone()).await;
+        };
+        let began = Instant::now();
+        match room.receive_transaction_by(deadline, events.clone(), origin.clone()).await {
+            Ok(Some(too_old)) => return Ok(too_old),
+            // Otherwise most of its time has gone in fetching keys.
+            Ok(None) if began + SLOW_WRITER <= deadline => room.note_short(began, Duration::ZERO),
+            Ok(None) => {}
+            // Its quota in memory has shrunk through no fault of its own.
+            Err(Error::Busy) if memory::is_short() => {}
+            Err(error) => return Err(error),
+        }
+        match self.put(room, events.clone(), origin).await? {
             true => Ok(Vec::new()),
-            false => joined(taking).await,
+            false => room.receive_transaction(events, origin.clone()).await,
         }
     }
 
@@ -181,10 +197,21 @@ impl Spool {
         events: Vec<Verified>,
         origin: &OwnedServerName,
     ) -> Result<bool> {
+        self.put_at(None, room, events, origin).await
+    }
+
+    async fn put_at(
+        &self,
+        at: Option<Instant>,
+        room: &Room,
+        events: Vec<Verified>,
+        origin: &OwnedServerName,
+    ) -> Result<bool> {
         let bytes = events.iter().map(|event| event.size()).sum();
         if !self.usage.charge(origin, bytes) {
             return Ok(false);
         }
+        room.charge_disk(origin, bytes);
         let (mut batch, number, mut keys) = (Batch::default(), room.view().number(), Vec::new());
         for event in events.iter().cloned() {
             let key = SpoolKey {
@@ -198,6 +225,7 @@ impl Spool {
         let room = room.clone();
         // The feeder must hear of them even if their sender hangs up.
         joined(spawn(async move {
+            OptionFuture::from(at.map(time::sleep_until)).await;
             let outcome = spool.store.commit(batch).await;
             if let Some((&first, &last)) = keys.iter().min().zip(keys.iter().max()) {
                 feeder.wake(first, last);
@@ -219,12 +247,14 @@ impl Spool {
     }
 }
 
+fn next_tick(first: Instant) -> Instant {
+    first + TICK * (first.elapsed().div_duration_f64(TICK) as u32 + 1)
+}
+
 /// Strangers have no quota here, and neither has a room that is filling the disk.
-fn may_be_spooled(room: &Room, events: &[Verified], origin: &OwnedServerName) -> bool {
+fn has_a_share(room: &Room, origin: &OwnedServerName) -> bool {
     let is_member = |status: &Status| status.is_live() && status.destinations.contains(origin);
-    !room.is_over_its_disk_share()
-        && !events.iter().any(|event| room.needs_at_once(event))
-        && is_member(&room.watch().borrow())
+    !room.is_over_its_disk_share() && is_member(&room.watch().borrow())
 }
 
 /// If `events` reach too far past the heads for their parents to be on the way, splits off those that lack one.
@@ -233,17 +263,18 @@ async fn split(
     room: &Room,
     feeder: &Arc<Feeder>,
     events: Vec<Verified>,
+    has_credit: bool,
 ) -> Result<(Vec<Verified>, Vec<Verified>)> {
     let last = events.iter().map(|event| place(event)).max().unwrap_or(0);
     // So a room that keeps up reads its heads only once in many generations.
-    if last <= feeder.known_reach() {
+    if events.is_empty() || has_credit && last <= feeder.known_reach() {
         return Ok((events, Vec::new()));
     }
     let (feeder, room) = (feeder.clone(), room.clone());
     let sort = move |_: &Store| {
         let view = &room.view();
         let (mut ready, mut far_ahead) = (Vec::new(), Vec::new());
-        let are_near = last <= feeder.reach(view)?;
+        let are_near = last <= feeder.reach(view, has_credit)?;
         for event in events {
             match are_near || has_its_parents(view, &event, &ready)? {
                 true => ready.push(event),
@@ -265,8 +296,12 @@ fn has_its_parents(view: &View, event: &Pdu, earlier: &[Verified]) -> Result<boo
 }
 
 /// The last place that is near the room's heads.
-fn reach(view: &View) -> Result<u64> {
-    let near = if view.status().state.is_partial() { NEAR_FOR_A_NEWCOMER } else { NEAR };
+fn reach(view: &View, has_credit: bool) -> Result<u64> {
+    let near = match view.status().state.is_partial() {
+        _ if !has_credit => NEXT,
+        true => NEAR_FOR_A_NEWCOMER,
+        false => NEAR,
+    };
     let furthest = |most: u64, &head| Ok(most.max(place(&*view.event(head)?) + near));
     view.status().heads.iter().try_fold(0, furthest)
 }

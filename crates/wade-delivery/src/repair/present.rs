@@ -117,8 +117,7 @@ impl Round {
             Entry::Occupied(mut known) => *known.get_mut() = last.or(known.get_mut().take()),
             // After an outage a gap is long from the start. This one has grown while the room did its best.
             Entry::Vacant(_) if self.room.lag().so_far() > TIME_TO_GAIN => {}
-            // It has the gap on its disk, and no time to spare.
-            Entry::Vacant(_) if self.shared.inbox.spool.strains(&self.room) => {}
+            Entry::Vacant(_) if self.room.has_been_busy() => {}
             Entry::Vacant(place) => {
                 place.insert(last);
                 spawn(self.clone().read_the_present());

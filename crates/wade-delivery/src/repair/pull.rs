@@ -85,7 +85,7 @@ impl Round {
     pub(super) async fn fails_to_come(&self, heads: &[OwnedEventId]) -> Result<bool> {
         let (missing_before, heads) = (self.room.status().missing, heads.to_vec());
         self.let_streams_deliver().await;
-        if self.shared.inbox.spool.strains(&self.room) {
+        if self.room.is_short() && self.shared.inbox.spool.has_more_for(&self.room) {
             return Ok(false);
         }
         let look = move |view: &View| {

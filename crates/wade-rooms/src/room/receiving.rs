@@ -1,6 +1,15 @@
 //! Taking events from peers, and hearing what has become of those that are missing.
 
+use std::{
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName};
+use tokio::time;
 use wade_graph::{EventHash, EventIndex, Listed, Verified};
 
 use super::Room;
@@ -13,11 +22,6 @@ use crate::{
 
 /// So many events cost more than the commit that they would wait to share.
 const WORTH_A_COMMIT: usize = 20;
-
-/// About what one turn of the writer takes.
-const SHORT_QUEUE: usize = 100;
-/// A member that keeps the queue long must not shut out the others.
-const LONGEST_WAIT_FOR_THE_QUEUE: std::time::Duration = std::time::Duration::from_secs(10);
 
 impl Room {
     /// Takes events from a peer. Those that must wait for others show up in [`crate::Status::missing`].
@@ -63,13 +67,6 @@ impl Room {
         self.update(|engine| engine.timeline().end_reading()).await
     }
 
-    /// Waits until the writer has looked at nearly all that it was given. It puts that off for our own
-    /// users, and any more events would meanwhile fill memory and be saved twice.
-    pub async fn until_ready_for_more(&self) {
-        let is_short = self.until(|status| status.queued < SHORT_QUEUE);
-        tokio::time::timeout(LONGEST_WAIT_FOR_THE_QUEUE, is_short).await.ok();
-    }
-
     /// [`Self::receive`] for a peer's [tips](crate::Tips). Those from before our join are only stored.
     pub async fn receive_tips(&self, tips: Vec<Verified>, origin: OwnedServerName) -> Result<()> {
         self.spend_disk(&origin, tips.iter().map(|tip| tip.size()).sum())?;
@@ -103,6 +100,31 @@ impl Room {
         events: Vec<Verified>,
         origin: OwnedServerName,
     ) -> Result<Vec<OwnedEventId>> {
+        self.receive_if_first(Arc::default(), events, origin).await
+    }
+
+    /// The same, unless the writer has not come to them by `deadline`. It then never will, and this gives `None`.
+    pub async fn receive_transaction_by(
+        &self,
+        deadline: time::Instant,
+        events: Vec<Verified>,
+        origin: OwnedServerName,
+    ) -> Result<Option<Vec<OwnedEventId>>> {
+        let is_claimed = Arc::<AtomicBool>::default();
+        let mut taking = pin!(self.receive_if_first(is_claimed.clone(), events, origin));
+        match time::timeout_at(deadline, &mut taking).await {
+            Ok(outcome) => outcome.map(Some),
+            Err(_) if is_claimed.swap(true, Ordering::SeqCst) => taking.await.map(Some),
+            Err(_) => Ok(None),
+        }
+    }
+
+    async fn receive_if_first(
+        &self,
+        is_claimed: Arc<AtomicBool>,
+        events: Vec<Verified>,
+        origin: OwnedServerName,
+    ) -> Result<Vec<OwnedEventId>> {
         let urgency = match events.len() {
             ..WORTH_A_COMMIT => Urgency::Batched(origin.clone()),
             _ => Urgency::AtOnce,
@@ -111,6 +133,9 @@ impl Room {
         let events = self.read_ahead(events).await?;
         let (events, refused) = self.screen(events).await?;
         let take = move |engine: &mut Engine| {
+            if is_claimed.swap(true, Ordering::SeqCst) {
+                return Ok(Vec::new());
+            }
             let too_old = engine.too_old_among(&events)?;
             engine.receive_screened(refused, |it| it.receive(events, &origin, Arrival::Pushed))?;
             Ok(too_old)

@@ -3,12 +3,13 @@
 //! The room gets what is near its heads, which brings the next events near. Where that stops,
 //! something has not been pushed. The room is then given the oldest of the rest, ever more of them,
 //! so that it searches for what they lack, and shows messages past that if it does not come.
+//! A room without credit gets only a trickle of those.
 
 use std::{
     collections::BTreeSet,
     sync::{
         Arc, Once,
-        atomic::{AtomicU64, AtomicUsize, Ordering},
+        atomic::{AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -16,17 +17,14 @@ use std::{
 use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::{
-    sync::Notify,
+    sync::{Notify, watch},
     time::{self, Instant},
 };
 use wade_rooms::{Lag, Result, Room, SpoolFront, View};
 use wade_store::rooms::{SpoolKey, Spooled};
 use wade_tasks::{Backoff, spawn_worker};
 
-use super::{
-    Charges, NEAR,
-    strain::{REST_FOR_EACH_PART, Strain},
-};
+use super::{Charges, NEAR};
 
 /// A few hundredths of a second of the writer's time, for which our users' sends may have to wait.
 const PAGE: usize = 256;
@@ -48,9 +46,20 @@ const WAIT_FOR_MORE_QUEUES: Duration = Duration::from_secs(5);
 /// Beside one false depth, every live event looks like such a sign.
 const SIGNS_COUNT_FOR: Duration = Duration::from_secs(10);
 
-/// A newcomer with this many pending events is given only what is near. That is most of a minute of the
-/// busiest room. Any more would take the memory and the time of the resync, which brings what they lack.
-const CROWD_FOR_A_NEWCOMER: usize = 16_000;
+/// A room that takes this long over a page is short. Others take a fifth of it.
+const SLOW_PAGE: Duration = Duration::from_millis(400);
+/// If fewer events take that long, then it is not they that keep the room busy.
+const MANY_EVENTS: usize = 50;
+/// The next page is taken within so many times as long as the last took.
+const NEXT_PAGE_TAKES: u32 = 3;
+
+/// Out of its turn, or under partial state, an event costs several times as much as it will later. Where
+/// such events give way, they get a fifth of the writer's time.
+const REST_FOR_EACH_PART: u32 = 4;
+/// A short newcomer with so many generations in its spool, or half a minute of the busiest room, is not going to keep up.
+/// Full state is then its quickest way back to the present, so its events give way to the resync.
+const GIVES_WAY_BEHIND: u64 = 8 * NEAR;
+const LONGEST_REST: Duration = Duration::from_secs(10);
 
 /// For the events that the room had no quota for.
 const RETRIES: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_mins(1));
@@ -60,9 +69,7 @@ pub(super) struct Feeder {
     usage: Charges,
     /// The [reach](super::reach) when it was last read.
     reach: AtomicU64,
-    /// How many transactions the room is still working on, though their time is up.
-    overdue: AtomicUsize,
-    strain: Mutex<Strain>,
+    is_offering: watch::Sender<bool>,
     cursor: Mutex<Cursor>,
     added: Notify,
     started: Once,
@@ -88,6 +95,14 @@ impl Cursor {
         self.after_last_page.or(self.added).is_some()
     }
 
+    fn generations_left(&self) -> u64 {
+        self.after_last_page.map_or(0, |next| self.furthest.saturating_sub(next.place))
+    }
+
+    fn is_overtaken_by(&self, place: u64) -> bool {
+        place + NEAR < self.furthest
+    }
+
     fn add(&mut self, key: SpoolKey) {
         self.added = Some(self.added.map_or(key, |first| first.min(key)));
     }
@@ -109,7 +124,7 @@ struct Retry {
 /// What the room is offered next.
 #[derive(Clone, Copy)]
 enum Portion {
-    WithinReach,
+    WithinReach { has_credit: bool },
     Oldest(usize),
 }
 
@@ -124,8 +139,8 @@ struct Offered {
 
 impl Feeder {
     pub(super) fn new(room: Room, usage: Charges) -> Self {
-        let (reach, overdue, strain, cursor, added) = Default::default();
-        Self { room, usage, reach, overdue, strain, cursor, added, started: Once::new() }
+        let (reach, is_offering, cursor, added) = Default::default();
+        Self { room, usage, reach, is_offering, cursor, added, started: Once::new() }
     }
 
     /// Events from `first` to `last` have been spooled.
@@ -140,7 +155,7 @@ impl Feeder {
         }
         cursor.add(first);
         cursor.furthest = cursor.furthest.max(last.place);
-        let is_sign = first.place + NEAR < cursor.furthest;
+        let is_sign = cursor.is_overtaken_by(first.place);
         cursor.last_sign = is_sign.then_some(now).or(cursor.last_sign);
         if is_sign && Some(now) < cursor.signs_count_until {
             cursor.filling_until = Some(now + WAIT_FOR_MORE_QUEUES);
@@ -158,26 +173,18 @@ impl Feeder {
         self.reach.load(Ordering::Relaxed)
     }
 
-    pub(super) fn reach(&self, view: &View) -> Result<u64> {
-        super::reach(view).inspect(|&reach| self.reach.store(reach, Ordering::Relaxed))
+    pub(super) fn reach(&self, view: &View, has_credit: bool) -> Result<u64> {
+        let reach = super::reach(view, has_credit);
+        reach.inspect(|&reach| self.reach.store(reach, Ordering::Relaxed))
     }
 
-    pub(super) fn is_room_slow(&self) -> bool {
-        self.overdue.load(Ordering::Relaxed) > 0 || self.is_strained()
-    }
-
-    pub(super) fn is_strained(&self) -> bool {
-        self.strain.lock().lasts_until(Instant::now()).is_some()
-    }
-
-    pub(super) async fn count_as_slow_during<T>(
-        self: Arc<Self>,
-        work: impl Future<Output = T>,
-    ) -> T {
-        self.overdue.fetch_add(1, Ordering::Relaxed);
-        let outcome = work.await;
-        self.overdue.fetch_sub(1, Ordering::Relaxed);
-        outcome
+    /// Events at `place` have been spooled. If they go before the others, this waits for the page that the room is
+    /// taking. So no server can push such events faster than the room takes them, and keep all others out.
+    pub(super) async fn hold_up_if_overtaking(&self, place: u64) {
+        let mut is_offering = self.is_offering.subscribe();
+        if *is_offering.borrow_and_update() && self.cursor.lock().is_overtaken_by(place) {
+            is_offering.changed().await.ok();
+        }
     }
 
     async fn run(self: Arc<Self>) {
@@ -210,11 +217,13 @@ impl Feeder {
         let (mut beyond_reach, mut due) = (FIRST_BEYOND_REACH, Instant::now());
         while self.has_more() {
             let pending = status.borrow_and_update().pending;
+            let log_end = status.borrow().log_end;
             if pending_at_refusal.is_some_and(|then| pending < then / 2) {
                 break;
             }
+            let has_credit = self.room.has_credit();
             let Offered { taken, mut refused, is_page_full, took } =
-                self.offer(Portion::WithinReach).await;
+                self.offer(Portion::WithinReach { has_credit }).await;
             if taken >= FIRST_BEYOND_REACH {
                 // Otherwise they lack what nobody is pushing, and the search for that must not be put off.
                 let have_most_passed = status.borrow().pending < pending + taken / 2;
@@ -222,14 +231,24 @@ impl Feeder {
                     self.room.expect_next_page();
                 }
                 let rest = self.record_page(taken, took);
+                if self.room.is_short() {
+                    let rows = status.borrow().log_end.0.saturating_sub(log_end.0);
+                    self.room.record_batch(rows.min(taken as u64), took);
+                }
                 time::timeout(rest, self.room.until(|it| !it.state.is_partial())).await.ok();
                 (beyond_reach, due) = (FIRST_BEYOND_REACH, Instant::now() + TIME_TO_SEARCH);
             } else if due + self.patience() <= Instant::now() {
-                let offered = self.offer(Portion::Oldest(beyond_reach)).await;
+                // A trickle goes on without credit, since those that wait may be a member's junk.
+                let (count, least_pause) = match has_credit {
+                    true => (beyond_reach, PAUSE),
+                    false => (FIRST_BEYOND_REACH, TIME_TO_SEARCH),
+                };
+                let offered = self.offer(Portion::Oldest(count)).await;
                 refused += offered.refused;
-                let pause = PAUSE.max(REST_FOR_EACH_PART * offered.took);
-                (beyond_reach, due) = (PAGE.min(2 * beyond_reach), Instant::now() + pause);
+                let pause = least_pause.max(REST_FOR_EACH_PART * offered.took);
+                (beyond_reach, due) = (PAGE.min(2 * count), Instant::now() + pause);
             }
+            self.publish_front();
             if refused > 0 {
                 pending_at_refusal = Some(status.borrow().pending);
             }
@@ -240,17 +259,28 @@ impl Feeder {
         pending_at_refusal
     }
 
-    /// Says how long the room is to be given no more.
+    /// The room `took` so long over a page of `events`. Says how long it is to be given no more.
     fn record_page(&self, events: usize, took: Duration) -> Duration {
+        if events < MANY_EVENTS {
+            return Duration::ZERO;
+        }
+        self.room.probe();
         let (now, is_partial) = (Instant::now(), self.room.watch().borrow().state.is_partial());
-        let next = self.cursor.lock().after_last_page;
-        let mut strain = self.strain.lock();
-        let rest = strain.record(now, events, took, is_partial);
-        let front = next.zip(strain.lasts_until(now));
-        self.room.lag().set_spool_front(
-            front.map(|(next, until)| SpoolFront { depth: next.place, until: until.into() }),
-        );
+        let is_slow = took >= SLOW_PAGE || self.room.is_short();
+        let rest = rest_after(took, self.cursor.lock().generations_left(), is_partial && is_slow);
+        if took >= SLOW_PAGE {
+            self.room.note_short(now - took, rest + LONGEST_REST.min(NEXT_PAGE_TAKES * took));
+        }
+        self.publish_front();
         rest
+    }
+
+    /// A room that is short does not search for what it will find here.
+    fn publish_front(&self) {
+        let front = self.cursor.lock().after_last_page.zip(self.room.shortage());
+        self.room.lag().set_spool_front(
+            front.map(|(next, short)| SpoolFront { depth: next.place, until: short.end.into() }),
+        );
     }
 
     fn are_queues_coming(&self) -> bool {
@@ -261,14 +291,15 @@ impl Feeder {
     fn patience(&self) -> Duration {
         let is_filling = Some(Instant::now()) < self.cursor.lock().filling_until;
         let is_behind = self.room.lag().lasts_until().is_some();
-        let status = self.room.status();
-        let is_crowded = status.state.is_partial() && status.pending >= CROWD_FOR_A_NEWCOMER;
-        if is_filling || is_behind || is_crowded { Lag::LONGEST_WAIT } else { Duration::ZERO }
+        if is_filling || is_behind { Lag::LONGEST_WAIT } else { Duration::ZERO }
     }
 
     async fn offer(self: &Arc<Self>, portion: Portion) -> Offered {
         loop {
-            match self.try_to_offer(portion).await {
+            self.is_offering.send_replace(true);
+            let outcome = self.try_to_offer(portion).await;
+            self.is_offering.send_replace(false);
+            match outcome {
                 Ok(offered) => return offered,
                 Err(error) => {
                     tracing::warn!(room = %self.room.id(), "its backlog stays spooled: {error}")
@@ -283,7 +314,7 @@ impl Feeder {
         let (feeder, began) = (self.clone(), Instant::now());
         let read = move |view: &View| -> Result<_> {
             let (last_place, limit) = match portion {
-                Portion::WithinReach => (feeder.reach(view)?, PAGE),
+                Portion::WithinReach { has_credit } => (feeder.reach(view, has_credit)?, PAGE),
                 Portion::Oldest(count) => (u64::MAX, count),
             };
             let read = |from, last, limit| view.store().spooled(view.number(), from, last, limit);
@@ -317,4 +348,25 @@ impl Feeder {
 
 fn is_full(page: &[Spooled]) -> bool {
     page.len() == PAGE || page.iter().map(|it| it.event.size()).sum::<usize>() >= PAGE_BYTES
+}
+
+/// After a page that `took` so long, with so many generations `left` in the spool.
+fn rest_after(took: Duration, left: u64, is_a_short_newcomer: bool) -> Duration {
+    let gives_way = is_a_short_newcomer && left >= GIVES_WAY_BEHIND;
+    LONGEST_REST.min(u32::from(gives_way) * REST_FOR_EACH_PART * took)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_short_newcomer_that_has_fallen_far_behind_gives_way_to_its_resync() {
+        let rests = |is_a_short_newcomer| {
+            let rest = |left| rest_after(Duration::from_secs(1), left, is_a_short_newcomer);
+            [0, GIVES_WAY_BEHIND - 1, GIVES_WAY_BEHIND].map(|left| rest(left).as_secs())
+        };
+        assert_eq!(rests(true), [0, 0, 4]);
+        assert_eq!(rests(false), [0; 3]);
+    }
 }

@@ -322,3 +322,23 @@ async fn the_status_says_how_far_behind_a_room_is_only_while_it_has_a_backlog() 
     let status = operator.get("/_wade/admin/v1/status").await.ok();
     assert_eq!(status["rooms"][0]["is_catching_up"], true);
 }
+
+#[tokio::test]
+async fn the_status_says_how_far_behind_a_room_is_though_our_user_has_just_spoken() {
+    let scene = Scene::new(1024).await;
+    let Scene { server, ada, room, peers: [peer, _], .. } = &scene;
+    let pen = Pen::of(peer, server, ada, room).await;
+    let then = MilliSecondsSinceUnixEpoch::now().get() - UInt::from(3_600_000_u32);
+    let (pen, missed) =
+        (pen.dated(MilliSecondsSinceUnixEpoch(then)), format!("${}", "A".repeat(43)));
+    let old = |depth| pdu(&pen.clone().at_depth(depth).message("An hour ago", &missed));
+    let policy_server = PolicyServer::new(&scene.world).await;
+    policy_server.take_charge_of(room, ada).await;
+    ada.say(room, "Anybody there?").await;
+    // The room takes nothing from its spool meanwhile.
+    policy_server.set_silent(true);
+
+    push(peer, server, &Vec::from_iter((1000..1050).map(old))).await.ok();
+
+    assert!(metric(&scene.metrics, "wade_worst_room_lag_seconds").await >= 3600.0);
+}
