@@ -15,6 +15,8 @@ const PARTS: u32 = 5;
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// A container's usual period. What the server has left unused for longer is lost.
 const PERIOD: Duration = Duration::from_millis(100);
+/// If the lab has been slow to stop the server, that pays in parts. No container would stop it for seconds.
+const LONGEST_STOP: Duration = Duration::from_millis(200);
 
 /// Gives how often the server had to be stopped.
 pub(super) async fn starve(node: &Node, lasting: Duration) -> Result<u64> {
@@ -28,7 +30,7 @@ pub(super) async fn starve(node: &Node, lasting: Duration) -> Result<u64> {
         paid_until += PARTS * used.saturating_sub(before);
         if paid_until > Instant::now() {
             node.process.lock().await.pause().await?;
-            sleep_until(paid_until).await;
+            sleep_until(paid_until.min(Instant::now() + LONGEST_STOP)).await;
             node.process.lock().await.resume()?;
             stops += 1;
         }
