@@ -3,33 +3,7 @@
 use std::{collections::BTreeMap, process::Command};
 
 /// Those of the usual seeds that meet an open bug on this build. Each must fail in just that way.
-const KNOWN_FAILURES: &[KnownFailure] = &[
-    KnownFailure {
-        seed: 64,
-        words: "behind a lost parent, though history is shared",
-        issue: "That is so even if history is shared",
-    },
-    KnownFailure {
-        seed: 87,
-        words: "behind a lost parent, though history is shared",
-        issue: "That is so even if history is shared",
-    },
-    KnownFailure {
-        seed: 89,
-        words: "behind a lost parent, though history is shared",
-        issue: "That is so even if history is shared",
-    },
-    KnownFailure {
-        seed: 284,
-        words: "behind a lost parent, though history is shared",
-        issue: "That is so even if history is shared",
-    },
-    KnownFailure {
-        seed: 294,
-        words: "behind a lost parent, though history is shared",
-        issue: "That is so even if history is shared",
-    },
-];
+const KNOWN_FAILURES: &[KnownFailure] = &[];
 
 struct KnownFailure {
     seed: u64,
@@ -85,6 +59,7 @@ fn no_seed_breaks_a_promise() {
             "held to history visibility",
             "parents invented",
             "contents of state events compared",
+            "left to another server",
         ];
         for ordeal in ordeals.into_iter().chain([": relay", ": carry", ": chunk"]) {
             assert!(report.contains(ordeal), "there were no {ordeal}:\n{report}");
