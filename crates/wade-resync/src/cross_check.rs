@@ -6,7 +6,7 @@
 //! - [`at_join`]: the state at our join waits for every Wade witness.
 //! - Each supplied state that the room lists as unchecked is compared afterwards, with plain
 //!   witnesses and live senders too. The [`machine`] decides whom to ask and when, and each room's
-//!   [`driver`] carries out one [`comparison`] at a time. Only that list is saved, so a restart
+//!   [`driver`] carries out the [`comparison`]s side by side. Only that list is saved, so a restart
 //!   begins those again.
 //! - Transactions between Wade servers carry [`digests`] from then on. One that differs has the
 //!   states compared again, with that peer.
@@ -20,6 +20,7 @@ pub(crate) mod by_history;
 mod by_members;
 mod by_present;
 mod by_replay;
+mod case;
 mod claimed_levels;
 mod comparison;
 pub mod digests;
@@ -43,7 +44,7 @@ use wade_rooms::{Room, Rooms};
 use wade_tasks::spawn_service;
 
 use self::driver::{Driver, Handle};
-pub use self::{comparison::has_small_state, machine::TO_CONFIRM, roll_call::TIME_TO_ANSWER};
+pub use self::{case::TO_CONFIRM, comparison::has_small_state, roll_call::TIME_TO_ANSWER};
 use crate::peer_client::PeerClients;
 
 const MAX_DISPUTES: usize = 64;

@@ -14,8 +14,8 @@ use wade_rooms::{Dispute, DisputedPast, Replay, Replayed, Room, Status, View, Wa
 
 use super::{
     by_history,
+    case::BACKOFF,
     comparison::{FIRST_BYTE, TIMEOUT},
-    machine::BACKOFF,
 };
 use crate::{
     failure::{Failure, Result},

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time;
 use wade_rooms::Room;
 
-use super::machine::BACKOFF;
+use super::case::BACKOFF;
 use crate::peer_client::PeerClients;
 
 pub(super) async fn follow(room: Room, peer_clients: PeerClients) {

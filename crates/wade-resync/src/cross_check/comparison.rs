@@ -35,6 +35,8 @@ pub(super) const ASKED_TOGETHER: usize = 32;
 pub(super) struct Findings {
     /// The supplied states on which the server has had its say.
     pub(super) answered: Vec<EventIndex>,
+    /// Those for which it has given no list, since it agrees with us elsewhere.
+    pub(super) spared: Vec<EventIndex>,
     pub(super) corrected: usize,
     /// Whether a difference remains that the server cannot prove.
     pub(super) is_unresolved: bool,
@@ -42,6 +44,12 @@ pub(super) struct Findings {
     pub(super) has_denied: bool,
     /// Whether it has been asked all that it was to be, and has not failed.
     pub(super) is_complete: bool,
+}
+
+impl Findings {
+    pub(super) fn has_had_a_say(&self) -> bool {
+        !self.answered.is_empty() || !self.spared.is_empty()
+    }
 }
 
 /// Whether a whole list of the room's state is a short answer.
@@ -127,7 +135,7 @@ impl Hearing {
             rest.retain(|&index| common_descendant.supplied.iter().all(|it| it.index != index));
             self.at_confluence(common_descendant).await?;
             let spared = Vec::from_iter(rest.extract_if(.., |index| self.is_spared(*index)));
-            self.findings.answered.extend(spared);
+            self.findings.spared.extend(spared);
             self.ask_together(rest.clone()).await?;
         }
         Ok(())
@@ -174,7 +182,8 @@ impl Hearing {
             let is_decisive = move |view: &View| -> Result<_> {
                 Ok(view.decides_who_reads(index)? || view.has_a_departed_moderator(index)?)
             };
-            match !self.is_spared(index) && self.room.read(is_decisive).await? {
+            match self.room.read(is_decisive).await? {
+                true if self.is_spared(index) => self.findings.spared.push(index),
                 true => decisive.push(one),
                 false => self.findings.answered.push(index),
             }

@@ -15,9 +15,9 @@ use wade_tasks::spawn_worker;
 
 use super::{
     by_present, by_replay,
+    case::BACKOFF,
     comparison::{FIRST_BYTE, TIMEOUT, has_small_state},
     driver::AWAIT_WITNESSES,
-    machine::BACKOFF,
 };
 use crate::{
     failure::Result,

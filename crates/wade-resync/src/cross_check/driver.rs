@@ -10,29 +10,32 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures_util::future::OptionFuture;
+use futures_util::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use rand::seq::{IteratorRandom, SliceRandom};
 use ruma::OwnedServerName;
 use tokio::{
     sync::{Notify, mpsc, oneshot, watch},
+    task::JoinHandle,
     time,
 };
 use wade_graph::{EventIndex, Trust};
 use wade_keys::Witnesses;
 use wade_protocol::Extension;
 use wade_rooms::{Forgeries, MAX_MODERATORS, Result, Room, Unchecked, View};
-use wade_tasks::{spawn, spawn_worker};
+use wade_tasks::{joined, spawn, spawn_worker};
 
 use super::{
     MAX_DISPUTES, by_history,
     by_members::MembersWord,
-    by_present, claimed_levels,
+    by_present,
+    case::{Candidate, Role},
+    claimed_levels,
     comparison::{Findings, Hearing, TIMEOUT, has_small_state},
     disputes, first_hand_keys, keyless,
-    machine::{Candidate, Effect, Machine, PLAIN_PEERS_WAIT, Role},
+    machine::{Effect, Machine, Summons},
     roll_call::RollCall,
 };
-use crate::peer_client::PeerClients;
+use crate::peer_client::{PeerClient, PeerClients};
 
 const LISTED_CANDIDATES: usize = 8;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
@@ -83,11 +86,19 @@ impl Handle {
     }
 }
 
+/// What a hearing comes back with.
+enum Report {
+    /// With the participation in which the server has been asked about its settings, if it has.
+    Heard(Summons, Findings, Option<u32>),
+    Settled(Candidate, Findings),
+}
+
 pub(super) struct Driver {
     us: OwnedServerName,
     room: Room,
     peer_clients: PeerClients,
     machine: Machine,
+    hearings: FuturesUnordered<JoinHandle<Report>>,
     roll_call: RollCall,
     members: MembersWord,
     forgeries: Forgeries,
@@ -128,6 +139,7 @@ impl Driver {
             room,
             peer_clients,
             machine,
+            hearings: FuturesUnordered::new(),
             roll_call,
             members,
             forgeries,
@@ -165,6 +177,7 @@ impl Driver {
             // A forgery may have beaten what the witnesses showed us, so all are heard again.
             self.machine.observe(Instant::now(), &Unchecked::default());
         }
+        self.machine.observe_wait(status.awaits_witnesses, self.roll_call.absent());
         self.machine.observe_suspects(&status.suspects);
         self.machine.observe(Instant::now(), &status.unchecked);
         self.machine.observe_disputes(|event| status.disputes.has_any_at(event));
@@ -197,109 +210,114 @@ impl Driver {
                 self.is_hurried.fetch_or(is_hurried, Relaxed);
                 return Ok(());
             }
-            self.machine.stop_hurrying();
+            tracing::info!(room = %self.room.id(), "its witnesses have been heard");
             return self.room.stop_awaiting_witnesses().await;
         } else if status.awaits_witnesses && is_hurried {
             self.machine.hurry();
         }
 
         let effect = self.machine.poll(Instant::now(), &candidates);
-        let may_hold_up_a_witness = status.awaits_witnesses
-            && matches!(&effect, Effect::Hear(it, _) | Effect::Settle(it) if it.role != Role::Vouched)
-            && self.machine.next_witness(&candidates).is_some();
-        if !may_hold_up_a_witness {
-            return self.carry_out(effect, &candidates).await;
-        }
-        // A stranger that is cut short has not been heard, and so has its turn again.
-        let (news, is_hurried) = (self.news.clone(), self.is_hurried.clone());
-        let is_awaited = time::timeout(PLAIN_PEERS_WAIT, async {
-            while !is_hurried.load(Relaxed) {
-                news.notified().await;
-            }
-        });
-        tokio::select! {
-            biased;
-            outcome = self.carry_out(effect, &candidates) => return outcome,
-            _ = is_awaited => {}
-        }
-        self.machine.hurry();
-        Ok(())
+        self.carry_out(effect, &candidates).await
     }
 
     /// Whether the room may serve joins and history (ruling 24, checking has an end).
     async fn has_heard_enough(&self, candidates: &[Candidate]) -> Result<bool> {
-        if !self.machine.awaits_a_witness(candidates) {
+        if self.machine.is_settling_with_a_witness() {
+            return Ok(false);
+        } else if !self.machine.awaits_a_witness(candidates) {
             return Ok(true);
         }
         let (mut awaited, members) = (candidates.to_vec(), self.room.status().destinations);
         let has_two = self.machine.has_two_witnesses(candidates);
+        let absent = self.roll_call.absent();
         awaited.retain(|it| {
-            !self.roll_call.is_absent(&it.server) && (!has_two || members.contains(&it.server))
+            !absent.contains(&it.server) && (!has_two || members.contains(&it.server))
         });
         Ok(!self.machine.awaits_a_witness(&awaited) && self.room.read(View::is_open).await?)
     }
 
-    /// A hearing that the room awaits is cut short when its witness turns out to be absent. The next
-    /// is not, since some proxies refuse only the cheap request.
-    async fn hear(
-        &self,
-        witness: &Candidate,
-        events: &[EventIndex],
-        candidates: &[Candidate],
-    ) -> Findings {
-        let worth_a_list = witness.is_costly.then(|| self.machine.unconfirmed(candidates));
-        let mut hearing = pin!(self.hearing(witness).about(events, worth_a_list));
-        if witness.role != Role::Vouched
-            || self.roll_call.is_absent(&witness.server)
-            || !self.room.watch().borrow().awaits_witnesses
-        {
-            return hearing.await;
-        }
-        let prompt = time::timeout(PROMPT, &mut hearing).await.ok();
-        if prompt.as_ref().is_none_or(|findings| findings.answered.is_empty()) {
-            for awaited in candidates.chunks(1).filter(|it| self.machine.awaits_a_witness(it)) {
-                let source = self.peer_clients.source(&self.room, awaited[0].server.clone());
-                self.roll_call.call(source, self.news.clone());
+    /// Starts a hearing. If the room awaits it, and it fails or is slow, the roll is called.
+    fn hear(&self, summons: Summons, candidates: &[Candidate]) {
+        let (who, status) = (&summons.who, self.room.status());
+        let source = |it: &Candidate| self.peer_clients.source(&self.room, it.server.clone());
+        let awaited = candidates.chunks(1).filter(|it| {
+            status.awaits_witnesses && who.is_witness() && self.machine.awaits_a_witness(it)
+        });
+        let awaited = Vec::from_iter(awaited.map(|it| source(&it[0])));
+        let participation = status.log_end.participation();
+        let has_been_asked = self.asked_about_settings.get(&who.server) == Some(&participation);
+        let on_settings = (who.is_witness() && !has_been_asked).then(|| source(who));
+        let (hearing, roll_call, news) =
+            (self.hearing(who), self.roll_call.clone(), self.news.clone());
+        self.hearings.push(spawn(async move {
+            let findings = {
+                let mut hearing =
+                    pin!(hearing.about(&summons.events, summons.worth_a_list.clone()));
+                let prompt = time::timeout(PROMPT, &mut hearing).await.ok();
+                if prompt.as_ref().is_none_or(|findings| !findings.has_had_a_say()) {
+                    awaited.into_iter().for_each(|it| roll_call.call(it, news.clone()));
+                }
+                match prompt {
+                    Some(findings) => findings,
+                    None => hearing.await,
+                }
+            };
+            let on_settings = on_settings.filter(|_| findings.has_had_a_say());
+            let asked = OptionFuture::from(on_settings.map(ask_about_settings)).await;
+            Report::Heard(summons, findings, asked.map(|()| participation))
+        }));
+    }
+
+    /// Starts the hearing of a `peer` that has shown a different state.
+    fn settle(&self, peer: Candidate) {
+        let hearing = self.hearing(&peer);
+        let source = self.peer_clients.source(&self.room, peer.server.clone());
+        self.hearings.push(spawn(async move {
+            let findings = hearing.about_all().await;
+            if findings.has_denied
+                && findings.corrected == 0
+                && let Err(error) = hear_later_server(&source).await
+            {
+                tracing::warn!(room = %source.room.id(), "its state cannot be checked: {error}");
             }
-        }
-        match prompt {
-            Some(findings) => findings,
-            None => tokio::select! {
-                findings = hearing => findings,
-                () = self.roll_call.until_absent(&witness.server) => Findings::default(),
-            },
-        }
+            Report::Settled(peer, findings)
+        }));
+    }
+
+    async fn take(&mut self, report: Report, candidates: &[Candidate]) -> Result<()> {
+        let needs_history = match report {
+            Report::Heard(summons, findings, asked_in) => {
+                let Summons { who, events, .. } = &summons;
+                self.asked_about_settings.extend(asked_in.map(|it| (who.server.clone(), it)));
+                if findings.has_denied {
+                    self.later_servers.entry(who.server.clone()).or_default();
+                }
+                if findings.corrected > 0 {
+                    self.machine.corrected(who, events);
+                }
+                if findings.is_unresolved {
+                    self.machine.left_unresolved(events);
+                }
+                let outcomes = (&*findings.answered, &*findings.spared);
+                self.machine.heard(Instant::now(), &summons, outcomes, candidates);
+                findings.is_unresolved
+            }
+            Report::Settled(peer, findings) => {
+                self.machine.settled(Instant::now(), &peer, findings.corrected);
+                findings.is_unresolved || findings.has_denied
+            }
+        };
+        if needs_history { self.settle_by_history(candidates).await } else { Ok(()) }
     }
 
     async fn carry_out(&mut self, effect: Effect, candidates: &[Candidate]) -> Result<()> {
         let alarm = match effect {
-            Effect::Hear(witness, events) => {
-                let findings = self.hear(&witness, &events, candidates).await;
-                if witness.role == Role::Vouched && !findings.answered.is_empty() {
-                    self.ask_about_settings(&witness.server).await;
-                }
-                self.machine.heard(&witness, &events, &findings.answered);
-                if findings.has_denied {
-                    self.later_servers.entry(witness.server.clone()).or_default();
-                }
-                if findings.corrected > 0 {
-                    self.machine.corrected(&witness, &events);
-                }
-                if findings.is_unresolved {
-                    self.machine.left_unresolved(&events);
-                    self.settle_by_history(candidates).await?;
-                }
+            Effect::Hear(summons) => {
+                self.hear(summons, candidates);
                 return Ok(());
             }
             Effect::Settle(peer) => {
-                let findings = self.hearing(&peer).about_all().await;
-                if findings.has_denied && findings.corrected == 0 {
-                    self.hear_later_server(&peer.server).await?;
-                }
-                self.machine.settled(Instant::now(), &peer, findings.corrected);
-                if findings.is_unresolved || findings.has_denied {
-                    self.settle_by_history(candidates).await?;
-                }
+                self.settle(peer);
                 return Ok(());
             }
             Effect::SettleByHistory => {
@@ -316,25 +334,10 @@ impl Driver {
             Effect::Backoff => None,
         };
         tokio::select! {
-            () = self.news.notified() => {}
-            Some(()) = OptionFuture::from(alarm) => {}
+            Some(report) = self.hearings.next() => self.take(joined(async { report }).await, candidates).await,
+            () = self.news.notified() => Ok(()),
+            Some(()) = OptionFuture::from(alarm) => Ok(()),
         }
-        Ok(())
-    }
-
-    /// Once for each join. A slow answer still counts, but holds up no other witness.
-    async fn ask_about_settings(&mut self, witness: &OwnedServerName) {
-        let participation = self.room.status().log_end.participation();
-        if self.asked_about_settings.insert(witness.clone(), participation) == Some(participation) {
-            return;
-        }
-        let source = self.peer_clients.source(&self.room, witness.clone());
-        let asking = spawn(async move {
-            if let Err(failure) = source.learn_of_redacted_settings().await {
-                tracing::debug!(room = %source.room.id(), "its settings are not compared: {failure}");
-            }
-        });
-        time::timeout(PROMPT, asking).await.ok();
     }
 
     async fn settle_by_history(&self, candidates: &[Candidate]) -> Result<()> {
@@ -364,23 +367,6 @@ impl Driver {
                     tracing::debug!(room = %self.room.id(), "no present state: {failure}")
                 }
             }
-        }
-        Ok(())
-    }
-
-    /// For a `server` that differs from us, and cannot tell some supplied state.
-    async fn hear_later_server(&self, server: &OwnedServerName) -> Result<()> {
-        let at_join = |view: &View| {
-            let supplied = view.events_with_supplied_state()?;
-            view.behind_state_at_join(&Vec::from_iter(supplied.iter().map(|it| it.index)))
-        };
-        let events = self.room.read(at_join).await?;
-        let source = self.peer_clients.source(&self.room, server.clone());
-        let hearing = time::timeout(TIMEOUT, by_present::hear(&source, &events, Trust::Stranger));
-        if !events.is_empty()
-            && let Ok(Err(failure)) = hearing.await
-        {
-            tracing::debug!(room = %self.room.id(), "no present state: {failure}");
         }
         Ok(())
     }
@@ -429,7 +415,33 @@ impl Driver {
     }
 }
 
-/// It runs beside the driver, which one silent witness can keep busy for longer.
+/// Once for each join. A slow answer still counts, but is not awaited.
+async fn ask_about_settings(witness: PeerClient) {
+    let asking = spawn(async move {
+        if let Err(failure) = witness.learn_of_redacted_settings().await {
+            tracing::debug!(room = %witness.room.id(), "its settings are not compared: {failure}");
+        }
+    });
+    time::timeout(PROMPT, asking).await.ok();
+}
+
+/// For a server that differs from us, and cannot tell some supplied state.
+async fn hear_later_server(source: &PeerClient) -> Result<()> {
+    let at_join = |view: &View| {
+        let supplied = view.events_with_supplied_state()?;
+        view.behind_state_at_join(&Vec::from_iter(supplied.iter().map(|it| it.index)))
+    };
+    let events = source.room.read(at_join).await?;
+    let hearing = time::timeout(TIMEOUT, by_present::hear(source, &events, Trust::Stranger));
+    if !events.is_empty()
+        && let Ok(Err(failure)) = hearing.await
+    {
+        tracing::debug!(room = %source.room.id(), "no present state: {failure}");
+    }
+    Ok(())
+}
+
+/// It runs beside the driver, which a search of the history can keep busy for longer.
 async fn limit_waits_for_witnesses(room: Room) {
     let mut status = room.watch();
     while until_overdue(&mut status, |status| status.awaits_witnesses).await.is_some() {

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use tokio::time;
 use wade_rooms::{Room, Status};
 
-use super::machine::BACKOFF;
+use super::case::BACKOFF;
 use crate::peer_client::PeerClients;
 
 /// How many servers a warning names.

@@ -1,4 +1,6 @@
 //! Whom to ask about which of a room's supplied states, and when.
+//!
+//! The witnesses are heard side by side, so that none waits for a silent one. Strangers are heard one at a time.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -8,68 +10,20 @@ use std::{
 
 use ruma::OwnedServerName;
 use wade_graph::{EventIndex, Trust};
-use wade_tasks::Backoff;
 
-/// A plain peer expects no such request sooner (ruling 10). The wait also gathers the boundary events
-/// of a join, so that one question covers them all.
-pub(super) const PLAIN_PEERS_WAIT: Duration = Duration::from_secs(30);
+use super::case::{BACKOFF, Candidate, Case, Outcome, Round};
 
-/// How many servers are heard first on each supplied state. At least one is a live sender, since a
-/// resident that lies about the state may lie about who the moderators are.
-const PANEL: usize = 3;
-const VOUCHED_ON_PANEL: usize = 2;
-
-/// They may all be the liar's accomplices, so then every other witness is heard, and this many
-/// senders in all whose answers are short. Plain ones take turns, one for each wait.
-const MAX_SENDERS: usize = 32;
-
-/// A state is confirmed once so many witnesses have given it, its source among them (ruling 24,
-/// checking has an end).
-pub const TO_CONFIRM: usize = 2;
-
-/// After this many strangers have failed, the rest of them wait for the next round.
-const MAX_FAILURES: usize = 12;
-
-pub(super) const BACKOFF: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_hours(1));
+/// How many witnesses give us a whole list at a time. Each takes over 10 MB to hold.
+pub(super) const LISTS_AT_ONCE: usize = 3;
 
 /// Of strangers, who can have any number of names. Each witness has a place.
 const MAX_WAITING_DISPUTES: usize = 8;
 
-/// Why we think that a server is in the room.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Role {
-    /// Our user named it, or it has a moderator.
-    Vouched,
-    /// It has lately signed an event.
-    Sender,
-    /// Only the state that is in question says so.
-    Listed,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Candidate {
-    pub(super) server: OwnedServerName,
-    pub(super) role: Role,
-    pub(super) has_digests: bool,
-    /// Whether each of its answers is the whole list of a large state.
-    pub(super) is_costly: bool,
-    /// Whoever chose the join's `via` may have chosen all of it, so together they count as one witness.
-    pub(super) is_via: bool,
-    /// Whether it joined after us. Its word on a state at our join may then be our own, so it confirms nothing.
-    pub(super) is_later: bool,
-}
-
-impl Candidate {
-    pub(super) fn trust(&self) -> Trust {
-        if self.role == Role::Vouched { Trust::Vouched } else { Trust::Stranger }
-    }
-}
-
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Effect {
-    /// Nothing else is to be done until [`Machine::heard`].
-    Hear(Candidate, Vec<EventIndex>),
-    /// The same about every supplied state, checked or not, until [`Machine::settled`].
+    /// That server is asked nothing else until [`Machine::heard`].
+    Hear(Summons),
+    /// A hearing on every supplied state, checked or not, which ends in [`Machine::settled`].
     Settle(Candidate),
     /// The witnesses have left some supplied state in doubt.
     SettleByHistory,
@@ -78,23 +32,13 @@ pub(super) enum Effect {
     Backoff,
 }
 
-struct Case {
-    supplied_by: OwnedServerName,
-    /// The same server, whose word the state is, until a witness has changed it.
-    source: Option<OwnedServerName>,
-    /// When the wait for plain peers began.
-    since: Instant,
-    due: Instant,
-    heard: Vec<Candidate>,
-    /// Those among them that have changed the state.
-    correctors: Vec<Candidate>,
-    /// Whether one of them differs from us and cannot prove it.
-    is_unresolved: bool,
-    /// Those that have failed since the last pause.
-    failed: Vec<Candidate>,
-    pause: Duration,
-    /// Whether it is `due` at the end of that pause.
-    is_pausing: bool,
+/// What one server is to be heard on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Summons {
+    pub(super) who: Candidate,
+    pub(super) events: Vec<EventIndex>,
+    /// The states that are worth a further whole list, or `None` if its answers are short.
+    pub(super) worth_a_list: Option<BTreeSet<EventIndex>>,
 }
 
 /// Peers that have shown a different state. Strangers have a queue of their own, so that however
@@ -102,7 +46,15 @@ struct Case {
 #[derive(Default)]
 struct Disputes {
     waiting: VecDeque<Candidate>,
+    is_settling: bool,
     backoff_until: Option<Instant>,
+    pause: Duration,
+}
+
+/// When to ask again a witness that has failed while the room awaits it. A round of strangers can take minutes.
+#[derive(Default)]
+struct Retry {
+    at: Option<Instant>,
     pause: Duration,
 }
 
@@ -110,8 +62,14 @@ struct Disputes {
 pub(super) struct Machine {
     cases: BTreeMap<EventIndex, Case>,
     suspects: Arc<BTreeSet<EventIndex>>,
+    /// Those whose hearings are under way.
+    busy: Vec<Candidate>,
+    /// The witnesses that have missed the roll call.
+    absent: BTreeSet<OwnedServerName>,
+    retries: BTreeMap<OwnedServerName, Retry>,
     /// By [`Trust`].
     disputes: [Disputes; 2],
+    is_awaited: bool,
     is_hurried: bool,
 }
 
@@ -125,18 +83,17 @@ impl Machine {
         // A state that has a new source is checked afresh.
         self.cases.retain(|event, case| unchecked.get(event) == Some(&case.supplied_by));
         for (&event, source) in unchecked {
-            self.cases.entry(event).or_insert_with(|| Case {
-                supplied_by: source.clone(),
-                source: Some(source.clone()),
-                since: now,
-                due: now,
-                heard: Vec::new(),
-                correctors: Vec::new(),
-                is_unresolved: false,
-                failed: Vec::new(),
-                pause: Duration::ZERO,
-                is_pausing: false,
-            });
+            let case = self.cases.entry(event).or_insert_with(|| Case::new(now, source));
+            case.is_awaited |= self.is_awaited;
+        }
+    }
+
+    /// Takes whether the room awaits its witnesses, and which of them are `absent`.
+    pub(super) fn observe_wait(&mut self, is_awaited: bool, absent: BTreeSet<OwnedServerName>) {
+        (self.is_awaited, self.absent) = (is_awaited, absent);
+        if !is_awaited {
+            self.is_hurried = false;
+            self.retries.clear();
         }
     }
 
@@ -163,25 +120,19 @@ impl Machine {
         self.is_hurried = true;
     }
 
-    /// Nobody waits any more, so the remaining plain witnesses take their turns.
-    pub(super) fn stop_hurrying(&mut self) {
-        self.is_hurried = false;
-    }
-
     /// Whether some witness among `candidates` has yet to have its say on some supplied state.
     pub(super) fn awaits_a_witness(&self, candidates: &[Candidate]) -> bool {
         candidates.iter().any(|witness| self.cases.values().any(|case| case.awaits(witness)))
     }
 
+    /// Whether a witness that has shown a different state is being heard.
+    pub(super) fn is_settling_with_a_witness(&self) -> bool {
+        self.disputes[Trust::Vouched as usize].is_settling
+    }
+
     /// Whether two witnesses have had their say on each supplied state as it is now.
     pub(super) fn has_two_witnesses(&self, candidates: &[Candidate]) -> bool {
         self.cases.values().all(|case| case.has_two_witnesses(candidates))
-    }
-
-    /// The supplied states that are not yet [confirmed](TO_CONFIRM).
-    pub(super) fn unconfirmed(&self, candidates: &[Candidate]) -> BTreeSet<EventIndex> {
-        let open = self.cases.iter().filter(|(_, case)| !case.is_confirmed(candidates));
-        open.map(|(&event, _)| event).collect()
     }
 
     /// The supplied states on which nobody but their source has been heard.
@@ -190,58 +141,39 @@ impl Machine {
         open.map(|(&event, _)| event).collect()
     }
 
-    /// The hearing of a witness that has yet to have its say, and has not failed lately.
-    pub(super) fn next_witness(&self, candidates: &[Candidate]) -> Option<Effect> {
-        for witness in candidates {
-            let open = |case: &Case| case.awaits(witness) && !case.failed.contains(witness);
-            let events = self.cases.iter().filter_map(|(&event, case)| open(case).then_some(event));
-            let events = Vec::from_iter(events);
-            if !events.is_empty() {
-                return Some(Effect::Hear(witness.clone(), events));
-            }
-        }
-        None
-    }
-
-    /// Each witness that has not failed lately, and then the history in place of the others.
-    fn next_in_a_hurry(&mut self, candidates: &[Candidate]) -> Option<Effect> {
-        if let Some(hearing) = self.next_witness(candidates) {
-            return Some(hearing);
-        }
-        self.is_hurried = false;
-        self.awaits_a_witness(candidates).then_some(Effect::SettleByHistory)
-    }
-
-    /// `witness` has answered about some of the supplied states that it was `asked` about.
+    /// The server of `summons` has `answered` about some of its states, and been `spared` a list for some.
+    /// Report its corrections and differences first.
     pub(super) fn heard(
         &mut self,
-        witness: &Candidate,
-        asked: &[EventIndex],
-        answered: &[EventIndex],
+        now: Instant,
+        Summons { who, events, .. }: &Summons,
+        (answered, spared): (&[EventIndex], &[EventIndex]),
+        candidates: &[Candidate],
     ) {
-        for event in asked {
-            match self.cases.get_mut(event) {
-                Some(case) if answered.contains(event) => {
-                    case.heard.push(witness.clone());
-                    if case.is_pausing {
-                        case.due = case.since;
-                    }
-                }
-                Some(case) => case.failed.push(witness.clone()),
-                None => {}
-            }
+        self.busy.retain(|it| it.server != who.server);
+        let mut has_failed = false;
+        for (event, case) in self.cases.iter_mut().filter(|(event, _)| events.contains(event)) {
+            let outcome = match (answered.contains(event), spared.contains(event)) {
+                (true, _) => Outcome::Answered,
+                (false, true) => Outcome::Spared,
+                (false, false) => Outcome::Failed,
+            };
+            has_failed |= outcome == Outcome::Failed;
+            case.hear(who, outcome, candidates);
+        }
+        if has_failed && who.is_witness() && self.is_awaited {
+            let retry = self.retries.entry(who.server.clone()).or_default();
+            retry.pause = BACKOFF.after(retry.pause);
+            retry.at = Some(now + retry.pause);
         }
     }
 
-    /// `witness` has changed the state at some of `events`. It may have been lied to itself, so all
-    /// the others are heard again, the state source too. A stranger's changes need no such check,
-    /// since our own state has had to allow them.
+    /// `witness` has changed the state at some of `events`, so the others are heard again. A stranger's
+    /// changes need no such check, since our own state has had to allow them.
     pub(super) fn corrected(&mut self, witness: &Candidate, events: &[EventIndex]) {
-        for (_, case) in self.cases.iter_mut().filter(|(event, _)| events.contains(event)) {
-            if witness.trust() == Trust::Vouched && !case.correctors.contains(witness) {
-                case.correctors.push(witness.clone());
-                case.heard.retain(|heard| case.correctors.contains(heard));
-                case.source = None;
+        for (event, case) in &mut self.cases {
+            if witness.is_witness() && events.contains(event) {
+                case.corrected_by(witness);
             }
         }
     }
@@ -263,6 +195,7 @@ impl Machine {
     /// A dispute with `peer` has ended, and `corrected` so many of our entries.
     pub(super) fn settled(&mut self, now: Instant, peer: &Candidate, corrected: usize) {
         let disputes = &mut self.disputes[peer.trust() as usize];
+        disputes.is_settling = false;
         // A stranger can always mint an event that passes, so that earns it no more of our time.
         let is_forgiven = corrected > 0 && peer.trust() == Trust::Vouched;
         let has_been_quiet =
@@ -277,30 +210,21 @@ impl Machine {
 
     /// What to do next. `candidates` are in the order in which they should be asked.
     pub(super) fn poll(&mut self, now: Instant, candidates: &[Candidate]) -> Effect {
-        if self.is_hurried
-            && let Some(effect) = self.next_in_a_hurry(candidates)
-        {
-            return effect;
-        }
-        let (mut checked, mut next, mut is_in_doubt) = (Vec::new(), None, false);
-        for (&event, case) in self.cases.iter_mut().filter(|(_, case)| case.due <= now) {
-            if std::mem::take(&mut case.is_pausing) {
-                // It may have come along with another meanwhile, which does not use up this round.
-                case.failed.clear();
+        for (server, retry) in &mut self.retries {
+            if retry.at.take_if(|at| *at <= now).is_some() && !self.absent.contains(server) {
+                self.cases.values_mut().for_each(|case| case.forgive(server));
             }
-            let (panel, ripe) = (case.still_to_hear(candidates), case.since + PLAIN_PEERS_WAIT);
-            match panel.iter().find(|witness| witness.has_digests || ripe <= now) {
-                Some(&witness) => next = next.or(Some((event, witness))),
-                None if !panel.is_empty() => case.due = ripe,
-                None if case.is_proven(candidates) && !case.awaits_somebody() => {
-                    checked.push(event)
+        }
+        let (mut checked, mut is_in_doubt) = (Vec::new(), false);
+        for (&event, case) in &mut self.cases {
+            case.excuse_the_spared(candidates);
+            match case.advance(now, candidates) {
+                Some(Round::Checked) => checked.push(event),
+                // In a hurry each witness is asked once, and then the history in place of the others.
+                Some(Round::InDoubt { is_ripe }) => {
+                    is_in_doubt |= std::mem::take(&mut self.is_hurried) || is_ripe;
                 }
-                None => {
-                    is_in_doubt |= ripe <= now;
-                    case.failed.clear();
-                    case.pause = BACKOFF.after(case.pause);
-                    (case.due, case.is_pausing) = (now + case.pause, true);
-                }
+                None => {}
             }
         }
         if is_in_doubt {
@@ -308,122 +232,89 @@ impl Machine {
         } else if !checked.is_empty() {
             return Effect::MarkChecked(checked);
         }
-        let rested = self.disputes.iter_mut().filter(|d| d.backoff_until <= Some(now));
-        if let Some(peer) = rested.filter_map(|disputes| disputes.waiting.pop_front()).next() {
-            return Effect::Settle(peer);
-        }
-        if let Some((first, witness)) = next {
-            // Those that are not yet due come along, since one question is likely to cover all.
-            let others = self.cases.iter_mut().filter(|(event, case)| {
-                **event != first && case.still_to_hear(candidates).contains(&witness)
-            });
-            let others = others.map(|(&event, case)| {
-                // Only an answer ends a pause, or two cases could end each other's for ever.
-                if !case.is_pausing {
-                    case.due = case.due.min(now);
-                }
-                event
-            });
-            let events = Vec::from_iter([first].into_iter().chain(others));
-            for (_, case) in self.cases.iter_mut().filter(|(event, _)| events.contains(event)) {
-                if !witness.has_digests
-                    && case.heard.len() + 1 >= PANEL
-                    && case.panel(candidates).len() <= 1
-                {
-                    case.since = now;
-                }
+        for disputes in self.disputes.iter_mut().filter(|it| !it.is_settling) {
+            if let Some(peer) =
+                disputes.waiting.pop_front_if(|_| disputes.backoff_until <= Some(now))
+            {
+                disputes.is_settling = true;
+                return Effect::Settle(peer);
             }
-            return Effect::Hear(witness.clone(), events);
         }
-        let resting = self.disputes.iter().filter(|disputes| !disputes.waiting.is_empty());
-        let times = resting.filter_map(|disputes| disputes.backoff_until);
-        times
-            .chain(self.cases.values().map(|case| case.due))
+
+        let turns = self.turns(now, candidates);
+        // What a Wade witness confirms, no plain one needs to list.
+        let due = turns.iter().filter(|(turn, _)| *turn <= now).map(|&(_, who)| who);
+        if let Some(who) =
+            due.min_by_key(|it| (!it.is_witness(), it.is_witness() && !it.has_digests))
+        {
+            return Effect::Hear(self.summon(now, who, candidates));
+        }
+        if self.is_hurried && !self.busy.iter().any(Candidate::is_witness) {
+            self.is_hurried = false;
+            if self.awaits_a_witness(candidates) {
+                return Effect::SettleByHistory;
+            }
+        }
+        let resting = self.disputes.iter().filter(|it| !it.waiting.is_empty() && !it.is_settling);
+        (turns.into_iter().map(|(turn, _)| turn))
+            .chain(resting.filter_map(|disputes| disputes.backoff_until))
+            .chain(self.cases.values().filter_map(|case| case.paused_until))
+            .chain(self.retries.values().filter_map(|retry| retry.at))
             .min()
             .map_or(Effect::Backoff, Effect::WakeAt)
     }
-}
 
-impl Case {
-    fn awaits(&self, witness: &Candidate) -> bool {
-        witness.role == Role::Vouched
-            && self.source.as_ref() != Some(&witness.server)
-            && self.heard.iter().all(|heard| heard.server != witness.server)
-    }
-
-    /// Where witnesses have differed one of them is wrong, and no two are enough.
-    fn is_confirmed(&self, candidates: &[Candidate]) -> bool {
-        self.has_two_witnesses(candidates) && self.correctors.is_empty() && !self.is_unresolved
-    }
-
-    fn has_two_witnesses(&self, candidates: &[Candidate]) -> bool {
-        let agreeing = candidates.iter().filter(|it| it.role == Role::Vouched && !self.awaits(it));
-        let agreeing =
-            agreeing.filter(|it| !it.is_later || self.source.as_ref() == Some(&it.server));
-        let apart = BTreeSet::from_iter(agreeing.map(|it| (!it.is_via).then_some(&it.server)));
-        apart.len() >= TO_CONFIRM
-    }
-
-    /// Those in `role` that have not been asked in this round.
-    fn fresh<'a>(
+    /// Who could be asked but for the clock, and from when.
+    fn turns<'a>(
         &self,
+        now: Instant,
         candidates: &'a [Candidate],
-        role: Role,
-    ) -> impl Iterator<Item = &'a Candidate> {
-        let strangers_failed = self.failed.iter().filter(|f| f.role != Role::Vouched).count();
-        let has_turn = role == Role::Vouched || strangers_failed < MAX_FAILURES;
-        candidates.iter().filter(move |Candidate { server, role: its, .. }| {
-            let is_asked = self.heard.iter().chain(&self.failed).any(|c| c.server == *server);
-            has_turn && *its == role && self.source.as_ref() != Some(server) && !is_asked
-        })
-    }
-
-    fn count_heard(&self, role: Role) -> usize {
-        self.heard.iter().filter(|heard| heard.role == role).count()
-    }
-
-    /// Who is left of the [`PANEL`]. Every further Wade witness is heard with it, and takes nobody's seat.
-    fn panel<'a>(&self, candidates: &'a [Candidate]) -> Vec<&'a Candidate> {
-        let may_sit = |it: &&Candidate| {
-            it.role == Role::Vouched
-                && self.source.as_ref() != Some(&it.server)
-                && self.failed.iter().all(|failed| failed.server != it.server)
-        };
-        let seated = Vec::from_iter(candidates.iter().filter(may_sit).take(VOUCHED_ON_PANEL));
-        let witnesses = self.fresh(candidates, Role::Vouched);
-        let witnesses = witnesses.filter(|it| it.has_digests || seated.contains(it));
-        let seats = PANEL.saturating_sub(seated.len() + self.count_heard(Role::Sender));
-        witnesses.chain(self.fresh(candidates, Role::Sender).take(seats)).collect()
-    }
-
-    fn still_to_hear<'a>(&self, candidates: &'a [Candidate]) -> Vec<&'a Candidate> {
-        let (mut next, fresh) = (self.panel(candidates), |role| self.fresh(candidates, role));
-        if next.is_empty() {
-            let seats = MAX_SENDERS.saturating_sub(self.count_heard(Role::Sender));
-            let senders = fresh(Role::Sender).filter(|it| !it.is_costly).take(seats);
-            next.extend(fresh(Role::Vouched).chain(senders));
+    ) -> Vec<(Instant, &'a Candidate)> {
+        let mut turns = Vec::new();
+        for case in
+            self.cases.values().filter(|case| self.is_hurried || case.paused_until.is_none())
+        {
+            for who in case.still_to_hear(candidates) {
+                if !self.has_a_seat(who) || case.holds_back(who, candidates) {
+                    continue;
+                } else if self.is_hurried && who.is_witness() {
+                    turns.push((now, who));
+                } else if case.paused_until.is_none() {
+                    turns.push((case.turn_of(who, candidates), who));
+                }
+            }
         }
-        if next.is_empty() && self.heard.is_empty() {
-            next.extend(fresh(Role::Listed).take(1));
+        turns
+    }
+
+    /// An absent witness takes no seat, since it is unlikely to send anything.
+    fn has_a_seat(&self, who: &Candidate) -> bool {
+        let lists = |it: &Candidate| it.is_costly && !self.absent.contains(&it.server);
+        let listing = self.busy.iter().filter(|it| it.is_witness() && lists(it)).count();
+        self.busy.iter().all(|it| it.server != who.server && (it.is_witness() || who.is_witness()))
+            && (!lists(who) || listing < LISTS_AT_ONCE)
+    }
+
+    /// The states that are not yet due come along, since one question is likely to cover all.
+    fn summon(&mut self, now: Instant, who: &Candidate, candidates: &[Candidate]) -> Summons {
+        let is_open = |case: &Case| case.still_to_hear(candidates).contains(&who);
+        let events = self.cases.iter().filter(|(_, case)| is_open(case)).map(|(&event, _)| event);
+        self.ask(now, who, events.collect(), candidates)
+    }
+
+    pub(super) fn ask(
+        &mut self,
+        now: Instant,
+        who: &Candidate,
+        events: Vec<EventIndex>,
+        candidates: &[Candidate],
+    ) -> Summons {
+        let mut in_full = BTreeSet::new();
+        for (&event, case) in self.cases.iter_mut().filter(|(event, _)| events.contains(event)) {
+            case.ask(now, who, candidates);
+            in_full.extend(case.is_asking_in_full(who).then_some(event));
         }
-        next
-    }
-
-    /// One that has failed may be the honest one, so it has about an hour to do better. So have
-    /// those who hold the history that would resolve a difference.
-    fn awaits_somebody(&self) -> bool {
-        let has_failed = self.failed.iter().any(|failed| failed.role != Role::Listed);
-        self.pause < BACKOFF.longest && (has_failed || self.is_unresolved)
-    }
-
-    /// A server that only the state source has named, or that came later, proves nothing while there are better ones to await.
-    fn is_proven(&self, candidates: &[Candidate]) -> bool {
-        let is_witness = |other: &Candidate| {
-            other.role != Role::Listed
-                && !other.is_later
-                && self.source.as_ref() != Some(&other.server)
-        };
-        self.heard.iter().any(is_witness)
-            || !self.heard.is_empty() && !candidates.iter().any(is_witness)
+        self.busy.push(who.clone());
+        Summons { who: who.clone(), events, worth_a_list: who.is_costly.then_some(in_full) }
     }
 }

@@ -1,6 +1,10 @@
 //! Finding out which witnesses are there at all, since a dead one can take minutes to fail a hearing.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use ruma::{OwnedServerName, ServerName};
 use tokio::sync::{Notify, watch};
@@ -33,11 +37,8 @@ impl RollCall {
         self.0.send_modify(|all| _ = all.insert(witness.to_owned(), is_absent));
     }
 
-    pub(super) fn is_absent(&self, witness: &ServerName) -> bool {
-        self.0.borrow().get(witness) == Some(&true)
-    }
-
-    pub(super) async fn until_absent(&self, witness: &ServerName) {
-        self.0.subscribe().wait_for(|all| all.get(witness) == Some(&true)).await.ok();
+    pub(super) fn absent(&self) -> BTreeSet<OwnedServerName> {
+        let all = self.0.borrow();
+        all.iter().filter(|(_, is_absent)| **is_absent).map(|(it, _)| it.clone()).collect()
     }
 }

@@ -1,7 +1,7 @@
 //! The machine alone, on a clock that the test moves.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
 };
 
@@ -9,11 +9,16 @@ use ruma::OwnedServerName;
 use tokio::{sync::watch, time};
 use wade_graph::EventIndex;
 
-use super::driver::until_overdue;
-use super::machine::{
-    BACKOFF, Candidate, Effect, Machine, PLAIN_PEERS_WAIT,
-    Role::{self, Listed, Sender, Vouched},
+use super::{
+    case::{
+        BACKOFF, Candidate, PLAIN_PEERS_WAIT,
+        Role::{self, Listed, Sender, Vouched},
+    },
+    driver::until_overdue,
+    machine::{Effect, Machine},
 };
+
+mod large_rooms;
 
 const DAY: Duration = Duration::from_hours(24);
 
@@ -50,6 +55,19 @@ impl Room {
         Self { machine, unchecked, candidates, histories_sought, start: now, now }
     }
 
+    /// Has `witness` asked about the first state out of its turn.
+    fn hear(&mut self, witness: &Candidate, answered: &[EventIndex]) {
+        let summons = self.machine.ask(self.now, witness, vec![EventIndex(0)], &self.candidates);
+        self.machine.heard(self.now, &summons, (answered, &[]), &self.candidates);
+    }
+
+    /// Whether the first state is worth a list of its own from a plain witness.
+    fn is_worth_a_list(&mut self) -> bool {
+        let witness = Candidate { is_costly: true, ..plain("another", Vouched) };
+        let summons = self.machine.ask(self.now, &witness, vec![EventIndex(0)], &self.candidates);
+        summons.worth_a_list == Some([EventIndex(0)].into())
+    }
+
     /// Runs for `time`, and gives who was asked about how many supplied states, and when.
     fn run(
         &mut self,
@@ -60,10 +78,11 @@ impl Room {
         loop {
             self.machine.observe(self.now, &self.unchecked);
             match self.machine.poll(self.now, &self.candidates) {
-                Effect::Hear(witness, events) => {
-                    let answered = if answers(witness.server.as_str()) { &events[..] } else { &[] };
-                    self.machine.heard(&witness, &events, answered);
-                    asked.push((witness.server.into(), events.len(), self.now - self.start));
+                Effect::Hear(summons) => {
+                    let (name, events) = (summons.who.server.as_str(), &summons.events);
+                    let answered = if answers(name) { &events[..] } else { &[] };
+                    self.machine.heard(self.now, &summons, (answered, &[]), &self.candidates);
+                    asked.push((name.to_owned(), events.len(), self.now - self.start));
                     assert!(asked.len() < 10_000, "the questions never pause");
                 }
                 Effect::Settle(peer) => {
@@ -120,7 +139,10 @@ fn in_a_large_room_each_plain_witness_is_asked_once_within_ten_minutes_and_one_s
 
     let asked = room.run(Duration::from_mins(10), |_| true);
 
-    assert_eq!(names(&asked)[..4], ["Vouched0", "Vouched1", "Sender0", "Vouched2"]);
+    let mut once_each = Vec::from_iter((0..16).map(|n| format!("Vouched{n}")));
+    once_each.push("Sender0".into());
+    assert_eq!(BTreeSet::from_iter(names(&asked)), once_each.iter().map(String::as_str).collect());
+    assert_eq!(names(&asked)[..2], ["Vouched0", "Vouched1"]);
     assert_eq!(asked.len(), 17);
     assert!(room.unchecked.is_empty());
 }
@@ -129,10 +151,10 @@ fn in_a_large_room_each_plain_witness_is_asked_once_within_ten_minutes_and_one_s
 fn a_state_is_confirmed_by_a_moderators_server_and_not_by_the_rest_of_via() {
     let via = |name| Candidate { is_via: true, ..wade(name, Vouched) };
     let others = [wade("mod", Vouched), plain("far", Vouched), wade("talker", Sender)];
-    for (silent, unconfirmed) in [("mod", 1), ("ally", 0)] {
+    for (silent, unconfirmed) in [("mod", true), ("ally", false)] {
         let mut room = Room::new(&["hub"], [&[via("hub"), via("ally")], &others[..]].concat());
         room.run(Duration::ZERO, |server| server != silent);
-        assert_eq!(room.machine.unconfirmed(&room.candidates).len(), unconfirmed, "{silent}");
+        assert_eq!(room.is_worth_a_list(), unconfirmed, "{silent}");
     }
 }
 
@@ -142,8 +164,8 @@ fn no_two_witnesses_confirm_a_state_that_one_has_corrected() {
     let mut room = Room::new(&["hub"], candidates.to_vec());
     room.run(Duration::ZERO, |_| true);
     room.machine.corrected(&candidates[1], &[EventIndex(0)]);
-    room.machine.heard(&candidates[0], &[EventIndex(0)], &[EventIndex(0)]);
-    assert_eq!(room.machine.unconfirmed(&candidates).len(), 1);
+    room.hear(&candidates[0], &[EventIndex(0)]);
+    assert!(room.is_worth_a_list());
 }
 
 #[test]
@@ -178,7 +200,7 @@ fn a_state_that_comes_during_a_round_does_not_end_the_pauses_of_an_earlier_one()
     let candidates = ["mod", "via", "far"].map(|name| wade(name, Vouched));
     let mut room = Room::new(&["hub"], candidates.to_vec());
     room.machine.observe(room.now, &room.unchecked);
-    room.machine.heard(&candidates[0], &[EventIndex(0)], &[]);
+    room.hear(&candidates[0], &[]);
     room.unchecked.insert(EventIndex(1), "hub".try_into().unwrap());
 
     let asked = room.run(Duration::from_mins(10), |_| false);
@@ -195,7 +217,7 @@ fn a_witness_is_heard_again_on_a_state_that_has_become_suspect_but_only_once() {
     room.machine.observe(room.now, &room.unchecked);
 
     for is_news in [true, false] {
-        room.machine.heard(&witness[0], &event, &event);
+        room.hear(&witness[0], &event);
         room.machine.observe_suspects(&std::sync::Arc::new(event.into()));
         room.machine.observe(room.now, &room.unchecked);
         assert_eq!(room.machine.awaits_a_witness(&witness), is_news);
@@ -208,7 +230,7 @@ fn accomplices_who_fill_the_panel_keep_no_witness_or_sender_from_being_heard() {
     let honest = [plain("mod", Vouched), plain("talker", Sender)];
     let mut room = Room::new(&["hub"], [&panel[..], &honest].concat());
     let asked = room.run(DAY, |_| true);
-    let expected = [("mod", PLAIN_PEERS_WAIT), ("talker", 2 * PLAIN_PEERS_WAIT)];
+    let expected = [("mod", PLAIN_PEERS_WAIT), ("talker", PLAIN_PEERS_WAIT)];
     assert_eq!(asked[3..], expected.map(|(name, at)| (name.to_owned(), 1, at)));
 }
 
@@ -266,7 +288,7 @@ fn once_a_witness_has_changed_the_state_its_source_and_those_who_agreed_are_hear
     room.run(Duration::ZERO, |server| server == "honest");
 
     let events = [EventIndex(0)];
-    room.machine.heard(&candidates[2], &events, &events);
+    room.hear(&candidates[2], &events);
     room.machine.corrected(&candidates[2], &events);
 
     assert_eq!(names(&room.run(DAY, |_| true)), ["hub", "honest"]);

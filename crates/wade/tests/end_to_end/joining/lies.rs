@@ -5,6 +5,7 @@ mod cost;
 mod digests;
 mod disputes;
 mod old_states;
+mod plain_witnesses;
 mod referrals;
 mod unlisted_servers;
 
