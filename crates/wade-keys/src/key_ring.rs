@@ -12,6 +12,7 @@
 //! - An ordinary member's word counts for no key, though it may carry a witness's. Nobody's counts
 //!   for our own.
 
+mod arrivals;
 mod bulk_query;
 mod disputes;
 mod document;

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use ruma::OwnedServerName;
 use tokio::time;
 use wade_graph::Unverified;
-use wade_keys::{Refused, Route, WayIn, verify::usable};
+use wade_keys::{KeyNeed, Refused, Route, WayIn, verify::usable};
 use wade_limits::{members, strangers};
 use wade_resync::{
     peer_client::PeerClients,
@@ -86,11 +86,13 @@ impl KeyQueue {
         }
         let key_queue = self.clone();
         spawn_worker("wait for a key", async move {
-            let mut pause = RETRIES.first;
+            let (mut pause, mut lacking) = (RETRIES.first, Vec::new());
             while ticket.age() < HAS_A_PLACE_FOR {
-                time::sleep(pause).await;
-                if key_queue.retry(&ticket).await == Wait::Over {
-                    break;
+                let arrival = key_queue.peer_clients.keys.until_one_comes(&lacking);
+                time::timeout(pause, arrival).await.ok();
+                match key_queue.retry(&ticket).await {
+                    Wait::GoesOn(needs) => lacking = needs,
+                    Wait::Over => break,
                 }
                 pause = RETRIES.after(pause);
             }
@@ -114,7 +116,7 @@ impl KeyQueue {
     async fn retry(&self, ticket: &Ticket) -> Wait {
         self.dequeue_if_taken(ticket).await.unwrap_or_else(|error| {
             tracing::warn!(event = ?ticket.event, "it goes on waiting for a key: {error}");
-            Wait::GoesOn
+            Wait::GoesOn(Vec::new())
         })
     }
 
@@ -138,6 +140,7 @@ impl KeyQueue {
             return Ok(Wait::Over);
         };
 
+        let lacking = self.peer_clients.keys.lacking_for(&event).collect();
         let way = WayIn::new(Route::KeyQueue, &room, &ticket.origin);
         match self.peer_clients.verifier.verify_one(&way, event).await {
             Ok(copy) => {
@@ -145,7 +148,7 @@ impl KeyQueue {
                     self.peer_clients.source(&room, ticket.origin.clone()).best_copy(copy).await;
                 self.spool.receive(&room, vec![copy], &ticket.origin, None).await?;
             }
-            Err(Refused::KeyUnavailable { .. }) => return Ok(Wait::GoesOn),
+            Err(Refused::KeyUnavailable { .. }) => return Ok(Wait::GoesOn(lacking)),
             Err(_) => room.review_keyless_changes(vec![ticket.event]).await?,
         }
         Ok(Wait::Over)
@@ -154,7 +157,8 @@ impl KeyQueue {
 
 #[derive(PartialEq, Eq)]
 enum Wait {
-    GoesOn,
+    /// The arrival of one of these keys ends the next pause.
+    GoesOn(Vec<KeyNeed>),
     Over,
 }
 

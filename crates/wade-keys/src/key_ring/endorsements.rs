@@ -28,7 +28,9 @@ impl KeyRing {
         let needs = servers.into_iter().filter(is_wanted).map(KeyNeed::for_any_key_of);
         let mut answers = self.query(&Vec::from_iter(needs), [&moderator], Wanted::AllKeys);
         while let Some(Ok((_, documents))) = answers.join_next().await {
-            for document in documents.into_iter().filter(|it| self.is_signed_by(it, &moderator)) {
+            for document in
+                documents.into_iter().flatten().filter(|it| self.is_signed_by(it, &moderator))
+            {
                 let server = document.server.clone();
                 self.0.ring.update_or_cache(&server, |held| {
                     held.add_endorsement(room, &moderator, document)
@@ -50,7 +52,7 @@ impl KeyRing {
         });
         let mut answers = self.query(&needs, witnesses.bearer(), Wanted::AllKeys);
         let answer = tokio::time::timeout_at(Instant::now() + SILENCE, answers.join_next()).await;
-        let Ok(Some(Ok((_, documents)))) = answer else { return };
+        let Ok(Some(Ok((_, Some(documents))))) = answer else { return };
         let mut accounts = Accounts::default();
         for witness in witnesses.all() {
             let signed = documents.iter().filter(|document| self.is_signed_by(document, witness));

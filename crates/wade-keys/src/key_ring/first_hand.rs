@@ -15,6 +15,7 @@ use ruma::{
 use wade_graph::VerifyKey;
 use wade_limits::Address;
 use wade_net::Limits;
+use wade_tasks::spawn;
 
 use super::{
     Asker, KeyNeed, KeyRing, Provenance,
@@ -65,7 +66,7 @@ impl KeyRing {
             let request = self.ask_owner(server, asker, IfAskedLately::AskSoon, afterwards)?;
             request.ends_within(GRACE).await;
             let need = [KeyNeed::new(server, [key_id], Timestamp::now())];
-            let notaries = self.ask_notaries(&need, asker, || {});
+            let notaries = self.ask_notaries(&need, asker, || {}).map(drop);
             let mut sources = FuturesUnordered::from_iter([
                 request.ended().left_future(),
                 notaries.right_future(),
@@ -175,16 +176,38 @@ impl KeyRing {
         })
     }
 
-    /// Takes the notaries' word for `needs`, and calls `on_answer` after each of them.
-    pub(super) async fn ask_notaries(&self, needs: &[KeyNeed], asker: Asker, on_answer: impl Fn()) {
+    /// Starts asking the owners and the notaries for those of a few `servers` of which we have no first-hand key.
+    pub fn ask_first_hand(&self, mut servers: Vec<OwnedServerName>) {
+        servers.retain(|it| self.0.ring.read(it, |held| Some(held.has_first_hand())) != Some(true));
+        servers.iter().for_each(|owner| _ = self.ask_ahead(owner));
+        let needs = Vec::from_iter(servers.into_iter().map(KeyNeed::for_any_key_of));
+        let keys = self.clone();
+        spawn(async move { keys.silent_notaries(&needs).await });
+    }
+
+    /// Asks the notaries for `needs`, and hears them out. Gives those that have failed to answer.
+    pub async fn silent_notaries(&self, needs: &[KeyNeed]) -> BTreeSet<OwnedServerName> {
+        self.ask_notaries(needs, Asker::Rooms, || {}).await
+    }
+
+    /// Takes the notaries' word for `needs`, and calls `on_answer` after each of them. Gives those that have failed.
+    pub(super) async fn ask_notaries(
+        &self,
+        needs: &[KeyNeed],
+        asker: Asker,
+        on_answer: impl Fn(),
+    ) -> BTreeSet<OwnedServerName> {
         let mut answers = self.query(needs, &self.0.trusted.notaries, Wanted::TheseKeys);
-        while let Some(Ok((_, documents))) = answers.join_next().await {
-            for Document { server, keys, .. } in documents {
+        let mut silent = BTreeSet::new();
+        while let Some(Ok((notary, documents))) = answers.join_next().await {
+            silent.extend(documents.is_none().then_some(notary));
+            for Document { server, keys, .. } in documents.into_iter().flatten() {
                 self.0.ring.update_for(asker, &server, |held| {
                     keys.into_iter().for_each(|key| held.learn(Provenance::Notary, key));
                 });
             }
             on_answer();
         }
+        silent
     }
 }

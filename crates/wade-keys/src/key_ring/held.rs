@@ -112,7 +112,7 @@ impl HeldKeys {
     }
 
     pub(super) fn has_any_for(&self, room: &RoomId) -> bool {
-        !self.entries.is_empty()
+        self.has_first_hand()
             || self.testimony.get(room).is_some_and(|heard| heard.agreed().next().is_some())
     }
 
@@ -131,6 +131,10 @@ impl HeldKeys {
     }
 
     /// Whether any first-hand key was valid `at` that time.
+    pub(super) fn has_first_hand(&self) -> bool {
+        !self.entries.is_empty()
+    }
+
     pub(super) fn has_first_hand_at(&self, at: Timestamp) -> bool {
         self.entries.iter().any(|(_, key)| at <= key.validity.end())
     }

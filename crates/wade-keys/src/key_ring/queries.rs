@@ -34,8 +34,8 @@ pub(super) const MAX_ANSWER_BYTES: usize = 4 << 20;
 const LIMITS: Limits =
     Limits { timeout: Duration::from_secs(20), max_bytes: MAX_ANSWER_BYTES as u64 };
 
-/// Each source that was asked, with the documents that it gave. One that failed gave none.
-pub(super) type Answers = JoinSet<(OwnedServerName, Vec<Document>)>;
+/// Each source that was asked, with the documents that it gave, unless it failed.
+pub(super) type Answers = JoinSet<(OwnedServerName, Option<Vec<Document>>)>;
 
 #[derive(Clone, Copy)]
 pub(super) enum Wanted {
@@ -78,7 +78,7 @@ impl KeyRing {
             for query in self.queries_for(needs, source, wanted) {
                 let (queries, source) = (self.0.queries.clone(), source.clone());
                 let answer = queries.put_in_turn(source.clone(), query);
-                answers.spawn(async move { (source, answer.await.unwrap_or_default()) });
+                answers.spawn(async move { (source, answer.await) });
             }
         }
     }

@@ -28,7 +28,7 @@ use wade_limits::{
 use wade_store::{Batch, Error, Result, Store};
 use wade_tasks::Backoff;
 
-use super::{Announced, Asker, held::HeldKeys, testimony::Account};
+use super::{Announced, Asker, arrivals::Arrivals, held::HeldKeys, testimony::Account};
 use crate::Witnesses;
 
 /// While the disk fails. A key's owner may be gone by the next start, and its events are still here.
@@ -42,6 +42,7 @@ pub(super) struct Ring {
     /// It never falls while we run, or a liar could be heard just after an honest witness was not.
     testimony_bytes: Mutex<HashMap<OwnedRoomId, Usage<Option<OwnedServerName>>>>,
     pub(super) contradicted: Notify,
+    pub(super) arrivals: Arrivals,
     pub(super) announced: watch::Sender<Announced>,
     /// Locked while saving, so that an older copy never overwrites a newer one.
     store: tokio::sync::Mutex<Store>,
@@ -110,6 +111,7 @@ impl Ring {
             newly_kept: RateLimiter::new(KEPT_KEYS, RateLimits::Enforced),
             testimony_bytes: testimony_bytes.into(),
             contradicted,
+            arrivals: Arrivals::default(),
             announced,
             store: store.into(),
             runtime: Handle::current(),
@@ -203,6 +205,7 @@ impl Ring {
         let held = keys.entry(server.to_owned()).or_default();
         *kept_bytes.beside(held) -= kept_before;
         change(held);
+        self.arrivals.note_change(server);
         // What outgrows the total is only cached. Any copy in the store stays as it was.
         let weight = held.weight();
         held.is_kept &=

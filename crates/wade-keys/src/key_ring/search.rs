@@ -57,6 +57,7 @@ impl Accounts {
     ) -> Option<usize> {
         let (witness, documents) =
             time::timeout_at(deadline, from.join_next()).await.ok()??.ok()?;
+        let documents = documents.unwrap_or_default();
         let count = documents.len();
         self.add(&witness, documents);
         Some(count)
@@ -189,7 +190,7 @@ impl KeyRing {
     pub(super) async fn hear_out(self, witnesses: Witnesses, mut answers: Answers) {
         while let Some(Ok((witness, documents))) = answers.join_next().await {
             let mut accounts = Accounts::default();
-            accounts.add(&witness, documents);
+            accounts.add(&witness, documents.unwrap_or_default());
             self.believe(&witnesses, accounts);
         }
     }

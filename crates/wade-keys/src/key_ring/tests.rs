@@ -1,5 +1,6 @@
 //! The key ring against owners, witnesses and notaries on real sockets.
 
+mod arrivals;
 mod attacks;
 mod limits;
 mod own_memberships;

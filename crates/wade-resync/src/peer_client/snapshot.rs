@@ -36,6 +36,8 @@ const AWAITING_KEYS_AT_ONCE: usize = 256;
 
 /// So many chunks would take our link and our cores from the servers that come for our key after a join.
 const MANY_CHUNKS: usize = 32;
+/// The keys of so many moderators' servers are asked for before all others.
+const MODERATORS_AHEAD: usize = 64;
 /// The first of those are a push and two round trips behind the join.
 const CALLERS_COME_WITHIN: Duration = Duration::from_millis(500);
 
@@ -66,6 +68,9 @@ impl PeerClient {
             time::sleep_until(asked + CALLERS_COME_WITHIN).await;
         }
         self.clients.keys.give_way_to_callers(asked).await;
+        // A use of power needs its key first-hand, and a notary may take long over thousands.
+        let moderators = self.room.read(|view| view.moderators_servers(MODERATORS_AHEAD)).await?;
+        self.clients.keys.ask_first_hand(moderators);
         let witnesses = Witnesses::of(&self.room).await?;
         let loading = Loading::new(self.way_in(), &manifest.redacted);
         let servers = self.room.status().destinations;

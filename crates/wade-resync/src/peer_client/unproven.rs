@@ -4,14 +4,17 @@
 //! that state's auth chain. Its ID is a hash, so the witnesses agree on every byte of it, and a
 //! witness that would lie about it could as well invent the key.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use http::StatusCode;
 use ruma::{OwnedServerName, api::federation::event::get_event, events::TimelineEventType};
 use serde_json::Value;
 use wade_graph::{Event, EventIndex, FullState, Graph, Membership, Slot, Unverified};
 use wade_keys::{
-    Route,
+    KeyNeed, Route,
     verify::{parse, usable},
 };
 use wade_rooms::{Authenticity, StateIds, View};
@@ -88,13 +91,17 @@ impl PeerClient {
     }
 
     /// Proves the [events that use power](wade_rooms::Status::unproven_power) whose keys can now be had first-hand.
-    /// Gives the servers of the rest.
-    pub(crate) async fn prove_power(&self) -> Result<BTreeSet<OwnedServerName>> {
-        let (verifier, mut keyless) = (&self.clients.verifier, BTreeSet::new());
+    /// Gives the servers of the rest, each with a key that we lack of it, unless we have all and they do not fit.
+    pub(crate) async fn prove_power(&self) -> Result<BTreeMap<OwnedServerName, Option<KeyNeed>>> {
+        let (verifier, mut keyless) = (&self.clients.verifier, BTreeMap::new());
         for some in Vec::from_iter(self.room.status().unproven_power()).chunks(BATCH) {
             let copies = self.copies_of(some.to_vec()).await?;
             let unproven = verifier.unproven_first_hand(self.room.id(), copies.clone()).await;
-            keyless.extend(unproven.iter().map(|it| it.claimed_sender().server_name().to_owned()));
+            for event in unproven {
+                let need =
+                    keyless.entry(event.claimed_sender().server_name().to_owned()).or_insert(None);
+                *need = need.take().or_else(|| self.clients.keys.lacking_for(&event).next());
+            }
             let way = self.by(Route::StateAtJoin).way_in().despite_the_acl().without_waiting();
             let outcomes = verifier.verify(&way, copies).await.into_iter().flatten();
             self.room.store_outliers(outcomes.filter(|it| it.is_proven()).collect()).await?;

@@ -36,10 +36,14 @@ async fn queue_and_room(folder: &Path) -> (KeyQueue, Room) {
 }
 
 /// The knock of a stranger's `number`th user.
-#[expect(clippy::disallowed_methods, reason = "the test makes the event up")]
 fn keyless(room: &Room, number: usize) -> Unverified {
     let peer = Identity::from_seed(owned_server_name!("127.0.0.1:2"), "1".into(), &[2; 32]);
-    let user = ruma::UserId::parse(format!("@{number}:127.0.0.1:2")).unwrap();
+    knock_by(&peer, room, number)
+}
+
+#[expect(clippy::disallowed_methods, reason = "the test makes the event up")]
+fn knock_by(peer: &Identity, room: &Room, number: usize) -> Unverified {
+    let user = ruma::UserId::parse(format!("@{number}:{}", peer.server_name)).unwrap();
     let citations = wade_graph::Citations {
         prev_events: vec![format!("${:042}A", 0).try_into().unwrap()],
         auth_events: vec![],
@@ -47,7 +51,7 @@ fn keyless(room: &Room, number: usize) -> Unverified {
         origin_server_ts: ruma::MilliSecondsSinceUnixEpoch(1_u32.into()),
     };
     let knock = Draft::membership(&user, &user, Membership::Knock, Default::default());
-    let knock = knock.sign(VERSION, Some(room.id()), &citations, &peer).unwrap();
+    let knock = knock.sign(VERSION, Some(room.id()), &citations, peer).unwrap();
     Unverified::parse(VERSION, knock.json()).unwrap()
 }
 
@@ -75,6 +79,32 @@ async fn old_events_are_tried_again_and_again_without_a_restart() {
             assert!(start.elapsed() < Duration::from_mins(1), "round {number} never came");
             time::advance(BETWEEN_ROUNDS).await;
         }
+    }
+}
+
+/// The key is an earlier one of our own, since that can be given without a peer.
+#[tokio::test]
+async fn an_event_that_has_waited_for_long_is_tried_as_soon_as_its_key_comes() {
+    let folder = tempfile::tempdir().unwrap();
+    let (queue, room) = queue_and_room(folder.path()).await;
+    let signer = Identity::from_seed(room.status().us, "earlier".into(), &[3; 32]);
+    let origin = owned_server_name!("127.0.0.1:2");
+    queue.queue_for_keys(&room, &[knock_by(&signer, &room, 0)], &origin).await.unwrap();
+    // Each attempt doubles the pause. It runs on other threads, and so needs real time.
+    for _ in 0..20 {
+        time::pause();
+        time::advance(RETRIES.longest / 4).await;
+        time::resume();
+        time::sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(queue.store.read(Store::parked).await.unwrap().len(), 1);
+
+    queue.peer_clients.keys.add_own_old_key(signer.key_id(), signer.verify_key());
+
+    let start = Instant::now();
+    while !queue.store.read(Store::parked).await.unwrap().is_empty() {
+        assert!(start.elapsed() < Duration::from_mins(1), "the key has woken nothing");
+        time::sleep(Duration::from_millis(10)).await;
     }
 }
 

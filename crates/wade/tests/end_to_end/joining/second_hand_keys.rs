@@ -1,5 +1,10 @@
 //! A key that only a room's witnesses give has no power, and verifies nothing after our join (ruling 32).
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
 use ruma::api::federation::event::get_event;
 use serde_json::json;
 use wade_graph::{Identity, Verified};
@@ -105,6 +110,25 @@ async fn a_notary_or_trust_in_the_witnesses_leaves_a_dead_moderators_topic_unfla
 
         until_unflagged(&scene.bob, &scene.room).await;
     }
+}
+
+#[tokio::test]
+async fn a_notary_that_fails_is_not_said_to_lack_a_key_and_the_flag_ends_when_it_answers() {
+    let mut scene = Scene::new(Trusts::ANotary).await;
+    scene.dan_sets_the_topic().await;
+    let is_down = Arc::new(AtomicBool::new(true));
+    let fails = is_down.clone();
+    scene.hubs_gate.answer_some(move |request| {
+        (request.contains("/key/v2/query") && fails.load(Relaxed)).then_some((502, "Bad Gateway"))
+    });
+    scene.dans_server_dies_and_bob_joins().await;
+
+    scene.newcomer.logs("flagged as interim").await;
+    assert!(!scene.newcomer.log().contains(TOLD_WHY));
+    is_down.store(false, Relaxed);
+
+    until_unflagged(&scene.bob, &scene.room).await;
+    scene.newcomer.logs("the keys for which its state was flagged have come").await;
 }
 
 #[tokio::test]
