@@ -350,6 +350,9 @@ impl Inbox {
             let source = self.peer_clients.source(room, origin.clone());
             verified = join_all(verified.into_iter().map(|copy| source.best_copy(copy))).await;
         }
+        if route == Route::Repair {
+            self.key_queue.pass_pulled(room, &mut keyless, origin).await?;
+        }
         match route {
             _ if verified.is_empty() => {}
             Route::Transaction => {

@@ -165,7 +165,7 @@ impl WayIn {
 
     /// Whether its events do not wait for a key that has just been sought in vain. They are fetched again.
     pub(crate) fn waits_once_for_a_server(&self) -> bool {
-        self.route == Route::MissingEvents && !self.is_before_our_join
+        matches!(self.route, Route::MissingEvents | Route::Repair) && !self.is_before_our_join
     }
 
     pub(crate) fn is_during_resync(&self) -> bool {

@@ -80,6 +80,30 @@ impl KeyQueue {
         room.note_keyless(changes.map(|it| it.claimed().clone()).collect(), origin.clone()).await
     }
 
+    /// Has the room go on without those of some pulled, `keyless` messages whose key has just been sought in vain.
+    /// If the queue has no room for them they are taken off the list, since the room seeks them itself.
+    pub(super) async fn pass_pulled(
+        &self,
+        room: &Room,
+        keyless: &mut Vec<Unverified>,
+        origin: &OwnedServerName,
+    ) -> Result<()> {
+        let is_passed = |event: &Unverified| {
+            event.claimed().is_plain_message()
+                && KeyNeed::of(event).any(|need| self.peer_clients.keys.is_out_of_reach(&need))
+        };
+        let passed = Vec::from_iter(keyless.extract_if(.., |it| is_passed(it)));
+        if passed.is_empty() {
+            return Ok(());
+        }
+        room.pass_keyless_messages(passed.iter().map(|it| it.claimed().clone()).collect()).await?;
+        let all = passed.iter().chain(&*keyless).map(Unverified::hash);
+        if self.places.lock().has_room_for(room, origin, all) {
+            keyless.extend(passed);
+        }
+        Ok(())
+    }
+
     fn attend(&self, ticket: Ticket) {
         if !self.places.lock().take(self.rooms.get(&ticket.room).as_ref(), &ticket) {
             return;

@@ -49,6 +49,12 @@ impl KeyRing {
         self.0.silent_signers.failures(server).map_or(Duration::ZERO, |(first, last)| last - first)
     }
 
+    /// Whether we have no key that could meet `need`, and its owner or a whole search has only just failed.
+    pub fn is_out_of_reach(&self, need: &KeyNeed) -> bool {
+        self.has_just_failed(need)
+            || self.0.owners.is_unreachable(&need.server) && self.lacks_every_key(need)
+    }
+
     /// Whether a search for `need` has only just failed.
     pub(crate) fn has_just_failed(&self, need: &KeyNeed) -> bool {
         let failures = self.0.silent_signers.failures(&need.server);

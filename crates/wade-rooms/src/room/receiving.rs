@@ -228,6 +228,11 @@ impl Room {
         self.update(move |engine| engine.pass_through(&id, event)).await
     }
 
+    /// The same for the messages among some `events` of a backlog, before their children come or are looked at again.
+    pub async fn pass_keyless_messages(&self, events: Vec<wade_graph::Pdu>) -> Result<()> {
+        self.update(move |engine| engine.pass_keyless_messages(&events)).await
+    }
+
     /// Says that `witness` has a keyless `event` which [needs attesting](crate::View::needs_attesting), and which
     /// is or leads to the event `awaited`.
     pub async fn attest_keyless(

@@ -10,6 +10,7 @@ mod flag;
 mod gaps;
 mod held_heads;
 mod holes;
+mod keyless;
 mod limits;
 mod lost_gaps;
 mod lost_targets;

@@ -1,6 +1,6 @@
 //! The parents that are lost or cannot be stored, and the events that they cut off.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
 use ruma::{EventId, OwnedEventId};
 use wade_graph::{EventHash, Graph};
@@ -9,6 +9,9 @@ use crate::{Result, engine::base::Base};
 
 /// An event's depth is that of its deepest parent and one, and that parent is seldom absent too.
 const GENERATIONS_FOR_A_DEPTH: u64 = 3;
+
+/// A message's children are in its own page, or in one of the next.
+const PAGES_REMEMBERED: usize = 4;
 
 /// The absent events that some bridge has passed through, each with its parents.
 pub(crate) type PassedThrough = BTreeMap<EventHash, Vec<EventHash>>;
@@ -22,6 +25,8 @@ pub(crate) struct AbsentParents {
     /// The held parents of bridges that may yet get a state.
     pub(crate) unplaced: HashSet<EventHash>,
     pub(crate) keyless: HashMap<OwnedEventId, Unstorable>,
+    /// The keyless messages of the last pages that were pulled, so that their children need not have them sought.
+    pulled_keyless: VecDeque<PassedThrough>,
 }
 
 /// What the ID of an event proves of it, without any signature.
@@ -32,6 +37,15 @@ pub struct Unstorable {
 }
 
 impl AbsentParents {
+    pub(crate) fn add_pulled_keyless(&mut self, page: PassedThrough) {
+        self.pulled_keyless.push_front(page);
+        self.pulled_keyless.truncate(PAGES_REMEMBERED);
+    }
+
+    pub(crate) fn parents_of_pulled_keyless(&self, message: EventHash) -> Option<&Vec<EventHash>> {
+        self.pulled_keyless.iter().find_map(|page| page.get(&message))
+    }
+
     pub(crate) fn is_cut_off(&self, event: EventHash) -> bool {
         self.cut_off.contains_key(&event)
     }

@@ -13,10 +13,11 @@
 //! and the moment at which one is given up change no state in the end.
 
 use ruma::{EventId, OwnedEventId, ServerName};
-use wade_graph::{Event, EventHash};
+use wade_graph::{Event, EventHash, Pdu};
 
 use crate::{
     NeededAs, Result,
+    ancestry::parents,
     engine::{
         Engine,
         base::{Arrival, AuthMode, KeySearch, MOST_PASSED, PassedThrough, Unstorable, WayBack},
@@ -68,6 +69,15 @@ impl Engine {
             keyless.insert(id.to_owned(), event);
             self.base.pending.wake_waiters_of(id);
         }
+    }
+
+    /// See [`crate::Room::pass_keyless_messages`].
+    pub(crate) fn pass_keyless_messages(&mut self, events: &[Pdu]) {
+        let is_passed = |it: &&Pdu| it.is_plain_message() && !self.base.is_boundary_event(it);
+        let passed = Vec::from_iter(events.iter().filter(is_passed));
+        passed.iter().for_each(|it| self.base.pending.wake_waiters_of(it.id()));
+        let page = passed.into_iter().map(|it| (it.hash(), parents(it).collect()));
+        self.base.agenda.absent.add_pulled_keyless(page.collect());
     }
 
     /// Says whether the pending `event`, some parent of which has no state, waits for no parent any more.
@@ -146,6 +156,7 @@ impl Engine {
             }
             // It has had its time, unless it has come since.
             let passed_before = (self.base.buffer.passed_through.get(&hash))
+                .or_else(|| self.base.agenda.absent.parents_of_pulled_keyless(hash))
                 .filter(|_| stored.is_none() && self.base.pending.get(&id).is_none())
                 .map(|parents| (parents.clone(), true));
             let is_parent = event.prev_events().contains(&id);
