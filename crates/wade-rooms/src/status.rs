@@ -92,6 +92,8 @@ pub struct Status {
     pub removed: Arc<BTreeSet<OwnedServerName>>,
     /// The peer-supplied states still to be [compared](crate::Room::compare) with other servers'.
     pub unchecked: Unchecked,
+    /// The servers that have joined through us meanwhile.
+    pub(crate) told_by_us: Arc<BTreeSet<OwnedServerName>>,
     /// No descendant can stand for these in that comparison.
     pub suspects: Suspects,
     pub disputes: crate::Disputes,

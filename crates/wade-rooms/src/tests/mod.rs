@@ -10,6 +10,7 @@ mod arrival;
 mod assumed_members;
 mod backdated;
 mod backfill_auth;
+mod backlogs;
 mod bounds;
 mod busy_writer;
 mod cases;

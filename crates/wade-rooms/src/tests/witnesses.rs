@@ -692,3 +692,26 @@ fn a_list_that_has_matched_one_state_decides_nothing_about_another_list_or_anoth
     let answers = asked.map(|(state, it)| view.is_same(state, &crate::StateIds::Whole(it.clone())));
     assert_eq!(answers.map(Result::unwrap), [false, true, true, false, false]);
 }
+
+/// It may have lost its disk, and then has no state but the one that we have told it.
+#[test]
+fn a_server_that_has_joined_afresh_through_us_counts_as_later_until_the_state_is_checked() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync_on_one_peers_word(&model);
+    let is_later =
+        |server: &Server| server.view().came_after_our_join(server_name!("rogue")).unwrap();
+    assert!(!is_later(&server));
+
+    let join = model.add(member(MALLORY, MALLORY, "join"));
+    server.engine.admit(model[&join].event.clone()).unwrap();
+    server.run();
+    server.restart();
+
+    assert!(is_later(&server));
+    for &event in server.engine.status().unchecked.keys() {
+        server.engine.told().mark_checked(event);
+    }
+    server.run();
+    assert!(!is_later(&server));
+}

@@ -26,6 +26,8 @@ pub(crate) struct SuppliedStates {
     pub(crate) unchecked: Saved<Unchecked>,
     /// See [`crate::Status::awaits_witnesses`].
     pub(crate) awaits_witnesses: Saved<bool>,
+    /// The servers that have joined through us while some state was unchecked, and so have it from us.
+    pub(crate) told_by_us: Saved<Arc<BTreeSet<OwnedServerName>>>,
     /// Those that are [not checked until they are used](crate::engine::told::unused_states), each with its source.
     unused: Saved<BTreeMap<EventIndex, OwnedServerName>>,
     pub(crate) suspects: Saved<Suspects>,
@@ -58,6 +60,7 @@ impl SuppliedStates {
             earlier: Saved::load(cache, "earlier supplied states")?,
             unchecked: Saved::load(cache, "unchecked states")?,
             awaits_witnesses: Saved::load(cache, "awaits witnesses")?,
+            told_by_us: Saved::load(cache, "servers that were told unchecked states")?,
             unused: Saved::load(cache, "unused supplied states")?,
             suspects: Saved::load(cache, "suspect states")?,
             disputes: Saved::load(cache, "disputes")?,
@@ -90,6 +93,26 @@ impl SuppliedStates {
 
     pub(crate) fn end_participation(&mut self, participation: u32) {
         self.at.iter().for_each(|&event| _ = self.earlier.entry(event).or_insert(participation));
+        self.forget_whom_we_told();
+    }
+
+    pub(crate) fn note_join_through_us(&mut self, server: &ServerName) {
+        if !self.unchecked.is_empty() && !self.told_by_us.contains(server) {
+            Arc::make_mut(&mut self.told_by_us).insert(server.to_owned());
+        }
+    }
+
+    pub(crate) fn mark_checked(&mut self, event: EventIndex) {
+        Arc::make_mut(&mut self.unchecked).remove(&event);
+        if self.unchecked.is_empty() {
+            self.forget_whom_we_told();
+        }
+    }
+
+    fn forget_whom_we_told(&mut self) {
+        if !self.told_by_us.is_empty() {
+            *self.told_by_us = Arc::default();
+        }
     }
 
     /// The state before `event` is no longer a peer's word.
@@ -183,6 +206,7 @@ impl_part!(SuppliedStates {
         earlier,
         unchecked,
         awaits_witnesses,
+        told_by_us,
         unused,
         suspects,
         disputes,

@@ -62,6 +62,7 @@ impl Engine {
             tips: self.base.agenda.tips.list(),
             removed: self.outbox.removals.due(),
             unchecked: self.base.supplied.unchecked(),
+            told_by_us: Arc::clone(&self.base.supplied.told_by_us),
             suspects: Arc::clone(&self.base.supplied.suspects),
             disputes: self.base.supplied.disputes.clone(),
             guesses: self.base.supplied.guesses.clone(),

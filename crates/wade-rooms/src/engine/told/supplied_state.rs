@@ -3,8 +3,6 @@
 //! They outlast the participation in which they were supplied. If we join again after a short
 //! absence, the new state is worked out from the old ones, and so has any lie that they have.
 
-use std::sync::Arc;
-
 use ruma::{EventId, ServerName};
 use wade_graph::{EventIndex, Graph, State, cites};
 use wade_store::rooms::LogIndex;
@@ -120,7 +118,7 @@ impl Corrections<'_> {
     }
 
     pub(crate) fn mark_checked(&mut self, supplied_at: EventIndex) {
-        Arc::make_mut(&mut self.base.supplied.unchecked).remove(&supplied_at);
+        self.base.supplied.mark_checked(supplied_at);
     }
 
     /// Marks those of `checked` that have not become suspect since the check, which knew of these `suspects`.

@@ -174,8 +174,11 @@ impl View {
             && !self.has_gone_since_our_join(server)?)
     }
 
-    /// Whether `server` has a member now, and had none by the state at our join.
+    /// Whether `server` has a member now and had none by the state at our join, or has since joined afresh through us.
     pub fn came_after_our_join(&self, server: &ServerName) -> Result<bool> {
+        if self.status.told_by_us.contains(server) {
+            return Ok(true);
+        }
         let Some(at_join) = self.state_at_join()? else { return Ok(false) };
         Ok(!self.has_member_in(at_join, server)? && self.is_in_room(server)?)
     }

@@ -360,6 +360,14 @@ impl Engine {
         if !is_dummy(&event) {
             self.timeline().record_signed(&event);
         }
+        let server = event.sender().server_name();
+        // Any other server is known to have come after us.
+        if event.membership() == Some(Membership::Join)
+            && server != self.base.identity.server_name
+            && self.audience.outbox.destinations().contains(server)
+        {
+            self.base.supplied.note_join_through_us(server);
+        }
         self.add_to_graph(&event, basis, Arrival::Pushed)?;
         self.outbox().record_sent(&event, basis.state)?;
         self.outbox().record_own_act(&event);

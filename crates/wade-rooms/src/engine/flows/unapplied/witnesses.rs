@@ -42,6 +42,8 @@ enum ShownAs {
 struct Showing {
     events: Vec<EventHash>,
     since: Since,
+    /// When the witness last named one of them.
+    named_at: Instant,
 }
 
 /// What one witness has shown in one way. `oldest` takes no more events, so that a wait for it has an end
@@ -50,7 +52,6 @@ struct Account {
     oldest: Showing,
     latest: Option<Showing>,
     moved_at: Instant,
-    named_at: Instant,
 }
 
 #[derive(Default)]
@@ -73,14 +74,15 @@ type Stored = Vec<((OwnedServerName, ShownAs), Vec<EventHash>)>;
 
 impl Account {
     fn new(events: Vec<EventHash>, since: Since, now: Instant) -> Self {
-        Self { oldest: Showing { events, since }, latest: None, moved_at: now, named_at: now }
+        Self { oldest: Showing { events, since, named_at: now }, latest: None, moved_at: now }
     }
 
+    /// The events to which more are added `now`.
     fn latest(&mut self, now: Instant) -> &mut Vec<EventHash> {
-        &mut self
-            .latest
-            .get_or_insert(Showing { events: Vec::new(), since: Since::Then(now) })
-            .events
+        let empty = Showing { events: Vec::new(), since: Since::Then(now), named_at: now };
+        let latest = self.latest.get_or_insert(empty);
+        latest.named_at = now;
+        &mut latest.events
     }
 
     fn showings(&mut self) -> impl Iterator<Item = &mut Showing> {
@@ -89,11 +91,11 @@ impl Account {
 
     fn stands_still_at(&self, progress_at: Option<Instant>) -> Instant {
         let moved_at = progress_at.map_or(self.moved_at, |it| it.max(self.moved_at));
-        (moved_at + STANDSTILL).min(self.named_at + UNNAMED_WHILE_MOVING)
+        (moved_at + STANDSTILL).min(self.oldest.named_at + UNNAMED_WHILE_MOVING)
     }
 
     fn forgotten_at(&self, progress_at: Option<Instant>) -> Instant {
-        self.stands_still_at(progress_at).max(self.named_at + UNNAMED)
+        self.stands_still_at(progress_at).max(self.oldest.named_at + UNNAMED)
     }
 }
 
@@ -129,7 +131,7 @@ impl Shown {
         let key = (by.to_owned(), ShownAs::Heads);
         match self.accounts.get_mut(&key) {
             Some(account) => {
-                account.named_at = now;
+                account.oldest.named_at = now;
                 self.has_changed |= mem::replace(account.latest(now), heads.clone()) != heads;
             }
             None => _ = self.accounts.insert(key, Account::new(heads, Since::Then(now), now)),
@@ -266,8 +268,16 @@ impl Tracker<'_> {
             return Ok(Some(account));
         }
         self.own.shown.has_changed = true;
-        let rest = account.latest.filter(|_| !is_forgotten || shown_as == ShownAs::Pushes);
-        Ok(rest.map(|Showing { events, since }| Account::new(events, since, now)))
+        match account.latest {
+            Some(Showing { events, since, .. }) if !is_forgotten => {
+                Ok(Some(Account::new(events, since, now)))
+            }
+            // Nothing has moved, so later pushes have only what is left of their own time.
+            Some(Showing { events, since, named_at }) if shown_as == ShownAs::Pushes => {
+                self.rest_of(Account::new(events, since, named_at), shown_as)
+            }
+            _ => Ok(None),
+        }
     }
 
     /// It stops at the first event that is still awaited.
