@@ -295,8 +295,12 @@ impl Machine {
             && (!lists(who) || listing < LISTS_AT_ONCE)
     }
 
-    /// The states that are not yet due come along, since one question is likely to cover all.
+    /// The states that are not yet due come along, since one question is likely to cover all. So do those on which
+    /// a witness has failed.
     fn summon(&mut self, now: Instant, who: &Candidate, candidates: &[Candidate]) -> Summons {
+        if who.is_witness() {
+            self.cases.values_mut().for_each(|case| case.forgive(&who.server));
+        }
         let is_open = |case: &Case| case.still_to_hear(candidates).contains(&who);
         let events = self.cases.iter().filter(|(_, case)| is_open(case)).map(|(&event, _)| event);
         self.ask(now, who, events.collect(), candidates)

@@ -19,6 +19,7 @@ async fn questions_about_a_ragged_join(hub_hides: Hides) -> usize {
     cleo.post(&format!("/rooms/{room}/ban"), json!({ "user_id": fay })).await.ok();
     let ban = state_ids(cleo, room, &[("m.room.member", &fay)]).await;
     let remark = cleo.say(room, "Good riddance").await;
+    let mut supplied = vec![ban[0].clone(), remark.clone()];
     if hub_hides == Hides::TheBan {
         scene.falsify(ban, fays_join);
     } else if hub_hides == Hides::NothingAndBansEmil {
@@ -26,14 +27,18 @@ async fn questions_about_a_ragged_join(hub_hides: Hides) -> usize {
         ada.post(&format!("/rooms/{room}/ban"), emil).await.ok();
     }
     for _ in 0..12 {
-        ada.say(room, "Meanwhile").await;
+        supplied.push(ada.say(room, "Meanwhile").await);
     }
-    // Her server garbles its answers until the fork is merged, so the hub tells both states.
+    // Her server garbles its answers until it is asked about a merge of the fork, so the hub tells both states.
     let asked = Arc::new(Mutex::new(None::<usize>));
     let count = asked.clone();
-    witness.falsify("/state_ids/", move |answer| match &mut *count.lock().unwrap() {
-        Some(count) => *count += 1,
-        None => *answer = json!({}),
+    witness.answer_some(move |request| {
+        let mut count = request.contains("/state_ids/").then(|| count.lock().unwrap())?;
+        if count.is_none() && supplied.iter().any(|id| request.contains(&id[1..])) {
+            return Some((200, "{}"));
+        }
+        *count.get_or_insert(0) += 1;
+        None
     });
     bob.join(room, hub.name()).await;
     liar.release();
@@ -41,9 +46,6 @@ async fn questions_about_a_ragged_join(hub_hides: Hides) -> usize {
     ada.sees(room, &remark).await;
     let merge = ada.say(room, "All together now").await;
     bob.sees(room, &merge).await;
-    newcomer.logs(&format!("added an event to the graph id={merge}")).await;
-    bob.state(room).await;
-    *asked.lock().unwrap() = Some(0);
 
     newcomer.logs(CHECKED).await;
     converge(bob, ada, room).await;

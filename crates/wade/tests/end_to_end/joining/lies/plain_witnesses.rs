@@ -13,7 +13,8 @@ impl Scene {
         let tools = Vec::from_iter((0..200).map(|it| format!("org.example.tool/{it}")));
         join_all(tools.iter().map(|tool| ada.set_state(room, tool, json!({})))).await;
         promote(ada, room, &cleo.id).await;
-        // Or the history might stand in for the witnesses.
+        // This is never fetched, or the history would stand in for the witnesses.
+        ada.say(room, "Long ago").await;
         [liar, witness].into_iter().for_each(|gate| gate.forbid(&["/backfill/"]));
         scene
     }
