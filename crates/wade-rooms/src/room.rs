@@ -2,6 +2,7 @@
 
 mod behind;
 mod blocklist;
+mod crossed_settings;
 mod derived;
 mod disputes;
 mod joining;
@@ -10,6 +11,7 @@ mod receiving;
 mod sending;
 mod spooled;
 mod supplied_states;
+mod unfinished_edits;
 
 use std::{
     sync::Arc,
