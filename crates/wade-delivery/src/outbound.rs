@@ -19,6 +19,7 @@ mod pace;
 mod refused;
 mod report;
 mod sender;
+mod slow_peers;
 mod stretches;
 mod suspects;
 #[cfg(test)]

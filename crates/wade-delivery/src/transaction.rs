@@ -17,7 +17,8 @@ use wade_net::{Limits, Refusal, Transport};
 pub(crate) const MAX_PDUS: u32 = 50;
 
 /// Generous, because a busy peer that is given up on does the same work again.
-const LIMITS: Limits = Limits { timeout: Duration::from_mins(1), max_bytes: 256 * 1024 };
+pub(crate) const USUAL_TIMEOUT: Duration = Duration::from_mins(1);
+const MAX_ANSWER_BYTES: u64 = 256 * 1024;
 
 #[derive(Clone)]
 pub(crate) struct Transaction {
@@ -75,7 +76,17 @@ impl Transaction {
         transport: &Transport,
         peer: &ServerName,
     ) -> Result<Response<Bytes>, wade_net::Error> {
-        transport.put_canonical(peer, &self.target, self.body, LIMITS).await
+        self.send_within(transport, peer, USUAL_TIMEOUT).await
+    }
+
+    pub(crate) async fn send_within(
+        self,
+        transport: &Transport,
+        peer: &ServerName,
+        timeout: Duration,
+    ) -> Result<Response<Bytes>, wade_net::Error> {
+        let limits = Limits { timeout, max_bytes: MAX_ANSWER_BYTES };
+        transport.put_canonical(peer, &self.target, self.body, limits).await
     }
 }
 

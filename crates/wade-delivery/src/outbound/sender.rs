@@ -10,7 +10,7 @@ use http::Response;
 use parking_lot::Mutex;
 use ruma::{OwnedServerName, ServerName};
 use serde_json::value::RawValue;
-use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
+use tokio::sync::mpsc;
 use wade_edus::{Bundle, EduQueue, MAX_EDUS};
 use wade_net::{Error, Transport};
 use wade_resync::cross_check::digests::Digests;
@@ -22,6 +22,7 @@ use super::{
     links::Contents,
     load::Share,
     machine::Input,
+    slow_peers::SlowPeers,
     stretches::Stretches,
     suspects::Caution,
 };
@@ -29,11 +30,6 @@ use crate::{
     roster::Rosters,
     transaction::{Transaction, says_busy},
 };
-
-const MAX_BYTES_IN_FLIGHT: usize = 128 << 20;
-/// A transaction this small costs less than its connection, and never waits for the memory that
-/// peers which hang on large ones are holding.
-const WORTH_CHARGING: usize = 32 << 10;
 
 /// For a peer that is busy and does not say for how long.
 const DEFERRAL: Duration = Duration::from_secs(1);
@@ -57,7 +53,7 @@ pub(super) struct Sender {
     pub(super) edus: EduQueue,
     inputs: mpsc::Sender<Input>,
     pub(super) stretches: Stretches,
-    bytes: Semaphore,
+    slow_peers: SlowPeers,
     /// For each peer whose last transaction of our events failed, the nonce to repeat it with.
     nonces: Mutex<HashMap<OwnedServerName, u64>>,
 }
@@ -78,7 +74,7 @@ impl Sender {
         edus: EduQueue,
         inputs: mpsc::Sender<Input>,
     ) -> Self {
-        let (stretches, bytes) = (Stretches::new(), Semaphore::new(MAX_BYTES_IN_FLIGHT));
+        let (stretches, slow_peers) = (Stretches::new(), SlowPeers::new());
         let nonces = Mutex::default();
         Self {
             origin,
@@ -90,7 +86,7 @@ impl Sender {
             edus,
             inputs,
             stretches,
-            bytes,
+            slow_peers,
             nonces,
         }
     }
@@ -188,7 +184,8 @@ impl Sender {
         let bundle = self.edus.next_few(peer, most).await?;
         let count @ 1.. = bundle.edus().len() as u32 else { return Ok(Outcome::Taken) };
         self.send_earlier_edus(peer, &bundle, &mut HashMap::new()).await?;
-        let _memory = self.memory(bundle.edus().map(|edu| edu.json().len()).sum()).await;
+        let _memory =
+            self.slow_peers.memory(peer, bundle.edus().map(|edu| edu.json().len()).sum()).await;
         let transaction = Transaction::of_edus(&self.origin, &bundle);
         let outcome = self.attempt(peer, transaction, count, caution).await.err();
         match outcome {
@@ -203,9 +200,9 @@ impl Sender {
     async fn send_carried(&self, peer: &ServerName, shares: Vec<Share>) -> Outcome {
         let pdus =
             || shares.iter().flat_map(|share| share.payload().iter()).map(|(_, json)| &**json);
-        let _memory = self.memory(bytes_of(pdus())).await;
+        let _memory = self.slow_peers.memory(peer, bytes_of(pdus())).await;
         let began = Instant::now();
-        let answer = Transaction::new(&self.origin, pdus()).send(&self.transport, peer).await;
+        let answer = self.push(peer, Transaction::new(&self.origin, pdus()), None).await;
         for share in shares.iter().filter(|share| share.is_urgent()) {
             let (event, waited) = (|| share.payload()[0].0.event_id(), share.age(began));
             let (took, among) = (began.elapsed(), shares.len());
@@ -232,7 +229,8 @@ impl Sender {
             return Ok(Outcome::Taken);
         }
         let landmark = self.digests.landmark_for(peer, &events).await;
-        let _memory = self.memory(bytes_of(events.iter().map(Disclosed::json))).await;
+        let _memory =
+            self.slow_peers.memory(peer, bytes_of(events.iter().map(Disclosed::json))).await;
 
         let nonce = self.nonces.lock().remove(peer).unwrap_or_else(rand::random);
         let pdus = events.iter().map(Disclosed::json);
@@ -287,7 +285,7 @@ impl Sender {
         caution: Option<Caution>,
     ) -> Result<Response<Bytes>, Outcome> {
         let send = async || {
-            let error = match transaction.clone().send(&self.transport, peer).await {
+            let error = match self.push(peer, transaction.clone(), caution).await {
                 Ok(answer) => return Ok(Ok(answer)),
                 Err(error) => error,
             };
@@ -315,11 +313,14 @@ impl Sender {
         Transaction::empty(&self.origin).send(&self.transport, peer).await.map(drop)
     }
 
-    async fn memory(&self, bytes: usize) -> Option<SemaphorePermit<'_>> {
-        if bytes <= WORTH_CHARGING {
-            return None;
-        }
-        self.bytes.acquire_many(bytes as u32).await.ok()
+    async fn push(
+        &self,
+        peer: &ServerName,
+        transaction: Transaction,
+        caution: Option<Caution>,
+    ) -> Result<Response<Bytes>, Error> {
+        let send = |timeout| transaction.send_within(&self.transport, peer, timeout);
+        self.slow_peers.time(peer, caution, send).await
     }
 
     pub(super) async fn load(&self, peer: &ServerName, batch: Batch) -> Result<Vec<Disclosed>> {

@@ -33,6 +33,8 @@ pub(super) enum Line {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Caution {
     pub(super) most: u32,
+    /// Nothing has been blamed yet, so the peer may only be slow.
+    pub(super) is_whole: bool,
     believes_busy: bool,
 }
 
@@ -64,7 +66,7 @@ impl Suspects {
     pub(super) fn caution(&self, now: Instant, line: &Line) -> Option<Caution> {
         let record = self.0.get(line).filter(|record| record.failures >= FAILURES)?;
         let believes_busy = record.deferred_since.is_none_or(|since| now < since + PATIENCE);
-        Some(Caution { most: record.most, believes_busy })
+        Some(Caution { most: record.most, is_whole: record.most == line.most(), believes_busy })
     }
 
     /// A transaction with something from `line` has ended.
