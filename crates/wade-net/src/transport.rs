@@ -162,6 +162,12 @@ impl Begun {
         Self { on_bytes: Box::new(on_bytes), ..self }
     }
 
+    /// Leaves it to the caller to end a body that drips. Gives the time that it would have had.
+    pub fn without_deadline(mut self) -> (Self, Duration) {
+        let time = mem::replace(&mut self.limits.body, Duration::MAX);
+        (self, time)
+    }
+
     /// Reads just enough to see that the answer is the server's own, and hangs up.
     pub async fn check(self) -> Result<(), Error> {
         let start = body::first_bytes(self.exchange.response, sizes::EVENT_ANSWER as u64);
@@ -350,8 +356,13 @@ impl Transport {
         request: impl FederationRequest,
         limits: Limits,
     ) -> Result<Response<Bytes>, Error> {
-        let answer =
-            self.ask(server, self.encode(server, request)?, limits, own_answer::check_start);
+        let answer = self.ask(
+            server,
+            self.encode(server, request)?,
+            limits,
+            own_answer::check_start,
+            &|| {},
+        );
         self.noted(server, answer.await)
     }
 
@@ -362,7 +373,18 @@ impl Transport {
         request: impl FederationRequest,
         limits: Limits,
     ) -> Result<Response<Bytes>, Error> {
-        let answer = self.ask(server, self.encode(server, request)?, limits, |_| Ok(()));
+        self.send_for_bytes_reporting(server, request, limits, &|| {}).await
+    }
+
+    /// The same, and calls `on_bytes` as each piece of a successful answer's body comes.
+    pub async fn send_for_bytes_reporting(
+        &self,
+        server: &ServerName,
+        request: impl FederationRequest,
+        limits: Limits,
+        on_bytes: &(dyn Fn() + Sync),
+    ) -> Result<Response<Bytes>, Error> {
+        let answer = self.ask(server, self.encode(server, request)?, limits, |_| Ok(()), on_bytes);
         self.noted(server, answer.await)
     }
 
@@ -378,7 +400,7 @@ impl Transport {
         let request = Request::put(target).header(CONTENT_TYPE, "application/json");
         let mut request = request.body(body).map_err(Error::local)?;
         x_matrix::sign_canonical(&mut request, &self.0.identity, server)?;
-        let receipt = self.ask(server, request, limits, own_answer::check_receipt).await;
+        let receipt = self.ask(server, request, limits, own_answer::check_receipt, &|| {}).await;
         receipt.inspect_err(|error| self.0.last_errors.note_of_transaction(server, error))
     }
 
@@ -389,11 +411,12 @@ impl Transport {
         request: Request<Bytes>,
         limits: Limits,
         check_form: fn(&[u8]) -> Result<(), Error>,
+        on_bytes: &'a (dyn Fn() + Sync),
     ) -> BoxFuture<'a, Result<Response<Bytes>, Error>> {
         let answer = async move {
             let Exchange { response, connection, turn } =
                 self.exchange(server, request, Length::Short).await?;
-            let response = self.read_charged(server, response, limits.max_bytes).await?;
+            let response = self.read_charged(server, response, limits.max_bytes, on_bytes).await?;
             self.0.last_answers.note(server, check_form(response.body()))?;
             self.keep(turn, connection);
             Ok(response)
@@ -407,9 +430,11 @@ impl Transport {
         server: &ServerName,
         response: Response<Incoming>,
         max_bytes: u64,
+        on_bytes: &(dyn Fn() + Sync),
     ) -> Result<Response<Bytes>, Error> {
         let (budget, revoked, mut lease) = (&self.0.arriving, CancellationToken::new(), None);
         let charge = |bytes| {
+            on_bytes();
             if bytes > WORTH_CHARGING {
                 lease.take();
                 lease = Some(budget.take(server.to_owned(), bytes, &revoked));

@@ -9,6 +9,7 @@ mod ahead;
 mod first_list;
 mod index;
 mod progress;
+mod race;
 mod scanner;
 mod usual;
 
@@ -27,6 +28,7 @@ use wade_net::{Begun, FederationRequest, SpoolLimits, Transport};
 use wade_rooms::{Room, View};
 use wade_tasks::{joined, spawn};
 
+pub(crate) use self::race::Rivals;
 use self::{index::Place, progress::Progress};
 pub use self::{
     index::{Index, Listing, MAX_EVENTS},
@@ -58,6 +60,7 @@ pub struct LargeAnswers {
     reports: ResyncReports,
     /// Files in it have no name, so a crash leaves nothing behind.
     folder: Arc<Path>,
+    rivals: Option<Rivals>,
 }
 
 /// An answer that has had its first pass.
@@ -73,7 +76,7 @@ impl LargeAnswers {
         reports: ResyncReports,
         folder: &Path,
     ) -> Self {
-        Self { transport, verifier, reports, folder: folder.into() }
+        Self { transport, verifier, reports, folder: folder.into(), rivals: None }
     }
 
     /// An empty file without a name.
@@ -100,10 +103,13 @@ impl LargeAnswers {
         request: impl FederationRequest,
         first_byte: Duration,
     ) -> Result<Begun> {
-        // A search allows more time after each timeout, so a slow link gets there in the end.
+        let answer = self.transport.begin(server, request, Self::limits(first_byte));
+        answer.await.map_err(Failure::at(server))
+    }
+
+    fn limits(first_byte: Duration) -> SpoolLimits {
         let body = (2 * first_byte).max(2 * STALL);
-        let limits = SpoolLimits { first_byte, body, stall: STALL, max_bytes: MAX_BYTES };
-        self.transport.begin(server, request, limits).await.map_err(Failure::at(server))
+        SpoolLimits { first_byte, body, stall: STALL, max_bytes: MAX_BYTES }
     }
 
     pub async fn finish<T: Send + 'static>(

@@ -59,7 +59,11 @@ pub use self::{
     state::{Heard, Precedent},
     state_ids::{Account, Accounts},
 };
-use crate::{large_answer::LargeAnswers, report::ResyncReports, snapshot::Snapshots};
+use crate::{
+    large_answer::{LargeAnswers, Rivals},
+    report::ResyncReports,
+    snapshot::Snapshots,
+};
 
 /// The means of getting events from other servers. Cheap to clone.
 #[derive(Clone)]
@@ -142,6 +146,12 @@ impl PeerClient {
     /// The same client, for [the room's past](WayIn::before_our_join).
     pub fn before_our_join(&self) -> Self {
         Self { is_before_our_join: true, ..self.clone() }
+    }
+
+    /// The same client, whose slow downloads go on until one of `rivals` outruns them.
+    pub(crate) fn raced_by(mut self, rivals: Rivals) -> Self {
+        self.clients.bulk = self.clients.bulk.raced_by(rivals);
+        self
     }
 
     /// For the events of an answer that has just come.

@@ -32,6 +32,7 @@ use super::{
 use crate::{
     cross_check::{at_join::JoinCheck, by_history},
     failure::Failure,
+    large_answer::Rivals,
     peer_client::{Answer, PeerClients, Precedent, Question},
 };
 
@@ -104,7 +105,8 @@ enum Done {
     /// The room has been given what a batch brought, and took this long.
     Batch(auth_batches::Batch, Result<Duration, Failure>),
     Asked(missing_events::Request, Result<Answer, Failure>),
-    StateRequest(state::Request, state::Outcome),
+    /// With the server that has outrun it, if one has.
+    StateRequest(state::Request, state::Outcome, Option<OwnedServerName>),
     Called(state::Input),
     Inquired(Box<Inquiry>),
     /// The room has been given an answer's events, and took this long.
@@ -179,7 +181,7 @@ impl Driver {
                 Ok(()) = watch.changed() => {}
                 Some(done) = self.tasks.join_next() => match done {
                     Ok(done) => {
-                        if matches!(done, Done::StateRequest(_, outcome) if outcome.is_denial())
+                        if matches!(done, Done::StateRequest(_, outcome, _) if outcome.is_denial())
                         {
                             self.list_witnesses().await;
                         }
@@ -378,10 +380,18 @@ impl Driver {
                         state::Lane::Wade => self.states.companions_of(&event),
                         state::Lane::Plain => Vec::new(),
                     };
+                    let mut peer = self.peer_clients.source(&self.room, request.server.clone());
+                    let rivals = self.states.awaits_first_state().then(|| {
+                        let servers = self.sources.rivals_of(&request.server);
+                        Rivals::new(self.room.clone(), event.clone(), servers)
+                    });
+                    if let Some(rivals) = rivals.clone() {
+                        peer = peer.raced_by(rivals);
+                    }
                     let request = StateRequest {
                         companions,
                         room: self.room.clone(),
-                        peer: self.peer_clients.source(&self.room, request.server.clone()),
+                        peer,
                         request,
                         reports: self.peer_clients.reports.clone(),
                         precedent: self.precedent.clone(),
@@ -392,7 +402,8 @@ impl Driver {
                     let task = self.tasks.spawn(async move {
                         await_space_for_resync(&request.room).await;
                         let outcome = request.outcome().await;
-                        Done::StateRequest(request.request, outcome)
+                        let winner = rivals.and_then(|rivals| rivals.winner());
+                        Done::StateRequest(request.request, outcome, winner)
                     });
                     self.state_requests.retain(|(_, task)| !task.is_finished());
                     self.state_requests.push((event, task));
@@ -497,7 +508,10 @@ impl Driver {
                 self.step_gaps(missing_events::Input::Ended(request, outcome));
                 self.give_up_on_the_lost();
             }
-            Done::StateRequest(request, outcome) => {
+            Done::StateRequest(request, outcome, winner) => {
+                if let Some(winner) = winner {
+                    self.sources.prefer(winner);
+                }
                 if outcome.is_denial() {
                     let (room, event) = (self.room.clone(), request.event.clone());
                     self.tasks.spawn(change(async move { room.report_denied(event).await }));

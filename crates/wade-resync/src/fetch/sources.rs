@@ -5,6 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use rand::seq::SliceRandom;
 use ruma::{OwnedServerName, ServerName};
 use wade_rooms::Status;
 
@@ -119,6 +120,14 @@ impl Sources {
         self.witnesses.contains(server)
     }
 
+    /// All members but `server`: the join's `via` and the witnesses first, and the others by chance.
+    pub(super) fn rivals_of(&self, server: &ServerName) -> Vec<OwnedServerName> {
+        let mut rivals = Vec::from_iter(self.members.iter().filter(|it| *it != server).cloned());
+        rivals.shuffle(&mut rand::rng());
+        rivals.sort_by_cached_key(|it| (!self.is_via(it), !self.is_witness(it)));
+        rivals
+    }
+
     pub(super) fn favourites(&self) -> &[OwnedServerName] {
         &self.favourites
     }
@@ -164,6 +173,13 @@ impl Sources {
         if self.favourites.len() < MAX_FAVOURITES && self.favourites.iter().all(|s| s != server) {
             self.favourites.push(server.to_owned());
         }
+    }
+
+    /// Makes `server` the first of the favourites.
+    pub(super) fn prefer(&mut self, server: OwnedServerName) {
+        self.favourites.retain(|favourite| *favourite != server);
+        self.favourites.insert(0, server);
+        self.favourites.truncate(MAX_FAVOURITES);
     }
 
     pub(super) fn failed(&mut self, server: &ServerName) {

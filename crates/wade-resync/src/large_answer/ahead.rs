@@ -39,7 +39,8 @@ impl LargeAnswers {
         let answer = self.begin(server, request, first_byte).await?;
         let (file, growth) = (self.new_file().await?, Arc::new(Notify::new()));
         let (growing, news, mut stored) = (Arc::new(file.try_clone()?), growth.clone(), Vec::new());
-        let download = answer.reporting_to(move |_| news.notify_one()).spool(file);
+        let answer = answer.reporting_to(move |_| news.notify_one());
+        let download = self.raced(answer, |answer| answer.spool(file));
         let storing = self.store_stretches(&growing, &growth, room, way, &mut stored);
         let file = tokio::select! {
             biased;

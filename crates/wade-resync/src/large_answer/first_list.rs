@@ -37,7 +37,9 @@ impl LargeAnswers {
         tokio::select! {
             biased;
             () = has_enough.notified() => {}
-            poured = answer.pour(sink) => drop(poured.map_err(Failure::at(server))?),
+            poured = self.raced(answer, |answer| answer.pour(sink)) => {
+                poured.map_err(Failure::at(server))?;
+            }
         }
         file.rewind()?;
         joined(task::spawn_blocking(|| read(file)))

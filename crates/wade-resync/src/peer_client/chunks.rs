@@ -1,6 +1,6 @@
 //! Getting the chunks of a state source's snapshot into our stock, from its seeders where they can help.
 
-use std::{mem, pin::pin, sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::TryFutureExt;
@@ -23,8 +23,6 @@ use crate::{
     },
 };
 
-/// Enough for a cold connection, the seeder's look at our key, and its wait for the chunk.
-const SEEDER_TIMEOUT: Duration = Duration::from_millis(2500);
 const SEEDERS_PER_CHUNK: usize = 2;
 
 const PAUSE_WHEN_BUSY: Duration = Duration::from_millis(500);
@@ -33,7 +31,7 @@ const PAUSE_WHEN_BUSY: Duration = Duration::from_millis(500);
 const RETRIES: u32 = 2;
 /// How soon a chunk that nobody can be asked for looks for a seeder again.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// A state source that is busy for this long is no better than a silent one.
+/// A state source that is busy for this long, while no seeder gives anything, is no better than a silent one.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct Download<'a> {
@@ -41,8 +39,10 @@ pub(super) struct Download<'a> {
     snapshot: u32,
     key: VerifyKey,
     pub(super) timeout: Duration,
-    /// When the state source last gave us a chunk.
+    /// When the state source last gave us a byte.
     heard: Mutex<Instant>,
+    /// When anybody last gave us a chunk.
+    advanced: Mutex<Instant>,
     seeders: Mutex<Seeders>,
     pub(super) chunk_file: Arc<ChunkFile>,
 }
@@ -70,6 +70,7 @@ impl<'a> Download<'a> {
             key,
             timeout,
             heard: Instant::now().into(),
+            advanced: Instant::now().into(),
             seeders,
             chunk_file,
         })
@@ -77,12 +78,13 @@ impl<'a> Download<'a> {
 
     /// Puts the chunk in stock, and gives the keys that its events need.
     pub(super) async fn fetch(&self, digest: Digest) -> Result<Vec<KeyNeed>> {
-        let (deadline, mut retries) = (Instant::now() + BUSY_TIMEOUT, 0..RETRIES);
+        let (began, mut retries) = (Instant::now(), 0..RETRIES);
         loop {
             if let Some(needs) = self.ask_seeders(digest).await? {
                 return Ok(needs);
             }
-            if Instant::now() > deadline {
+            let progress = began.max(*self.heard.lock()).max(*self.advanced.lock());
+            if progress.elapsed() > BUSY_TIMEOUT {
                 return Err(Failure::at(&self.source.server)(wade_net::Error::TimedOut));
             }
             let (asked, request) = (Instant::now(), self.request_for(digest));
@@ -125,21 +127,21 @@ impl<'a> Download<'a> {
         }
     }
 
-    /// It packs one chunk at a time, so it is not late with this one while others keep coming.
+    /// It packs one chunk at a time, and they share our link. So it is not late with this one while
+    /// the bytes of any keep coming.
     async fn ask_source(&self, request: Request, digest: Digest) -> Result<Vec<KeyNeed>> {
-        let (source, mut since) = (&self.source.server, Instant::now());
-        let mut answer = pin!(self.ask(source, request, BUSY_TIMEOUT.max(self.timeout)));
-        loop {
-            if let Ok(answer) = time::timeout_at(since + self.timeout, &mut answer).await {
-                let sealed = answer?;
-                *self.heard.lock() = Instant::now();
-                return self.stock(source, digest, sealed).await;
-            }
-            let heard = *self.heard.lock();
-            if heard <= mem::replace(&mut since, heard) {
-                return Err(Failure::at(source)(wade_net::Error::TimedOut));
+        let (source, asked) = (&self.source.server, Instant::now());
+        let on_bytes = || *self.heard.lock() = Instant::now();
+        let mut answer = pin!(self.ask(source, request, Duration::MAX, &on_bytes));
+        let deadline = || asked.max(*self.heard.lock()) + self.timeout;
+        while Instant::now() < deadline() {
+            if let Ok(answer) = time::timeout_at(deadline(), &mut answer).await {
+                let needs = self.stock(source, digest, answer?).await?;
+                self.seeders.lock().source_took(asked.elapsed());
+                return Ok(needs);
             }
         }
+        Err(Failure::at(source)(wade_net::Error::TimedOut))
     }
 
     async fn ask_seeders(&self, digest: Digest) -> Result<Option<Vec<KeyNeed>>> {
@@ -147,7 +149,8 @@ impl<'a> Download<'a> {
         while tried.len() < SEEDERS_PER_CHUNK {
             let asked = Instant::now();
             let Some(seeder) = self.seeders.lock().choose(asked, &tried) else { break };
-            let answer = self.ask(&seeder, self.request_for(digest), SEEDER_TIMEOUT);
+            let timeout = self.seeders.lock().timeout();
+            let answer = self.ask(&seeder, self.request_for(digest), timeout, &|| {});
             let outcome = answer.and_then(|sealed| self.stock(&seeder, digest, sealed)).await;
             self.seeders.lock().ended(Instant::now(), &seeder, asked, service(&outcome));
             match outcome {
@@ -164,9 +167,16 @@ impl<'a> Download<'a> {
         Request::new(room, self.snapshot, EncodedDigest::from(digest).to_string())
     }
 
-    async fn ask(&self, server: &ServerName, request: Request, timeout: Duration) -> Result<Bytes> {
+    async fn ask(
+        &self,
+        server: &ServerName,
+        request: Request,
+        timeout: Duration,
+        on_bytes: &(dyn Fn() + Sync),
+    ) -> Result<Bytes> {
         let limits = Limits { timeout, max_bytes: MAX_JSON_BYTES as u64 };
-        let answer = self.source.clients.transport.send_for_bytes(server, request, limits).await;
+        let transport = &self.source.clients.transport;
+        let answer = transport.send_for_bytes_reporting(server, request, limits, on_bytes).await;
         Ok(answer.map_err(Failure::at(server))?.into_body())
     }
 
@@ -189,7 +199,7 @@ impl<'a> Download<'a> {
             reports.chunk_came(&id, &server);
             Ok(needs)
         };
-        joined(blocking(inspect)).await
+        joined(blocking(inspect)).await.inspect(|_| *self.advanced.lock() = Instant::now())
     }
 }
 

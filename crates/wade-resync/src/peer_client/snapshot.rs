@@ -3,7 +3,17 @@
 //! The three overlap. Chunks come as fast as they can and wait in stock, so a dead server's key
 //! holds up only its own chunk, and memory holds only the few that are being checked.
 
-use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::BTreeSet,
+    mem,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future, stream};
 use ruma::OwnedEventId;
@@ -39,10 +49,9 @@ const MANY_CHUNKS: usize = 32;
 /// The first of those are a push and two round trips behind the join.
 const CALLERS_COME_WITHIN: Duration = Duration::from_millis(500);
 
-/// A source must not hold the state back by giving it slowly. After a while it is judged by its
-/// pace, and gives way if all the chunks would take longer than so many of its timeouts, which is
-/// four minutes at first. The timeouts grow, so a download that is honestly slow ends too.
-const JUDGED_AFTER: Duration = Duration::from_secs(45);
+/// A source must not hold the state back by giving it slowly. Its pace is judged this often, and it is
+/// raced if all the chunks would take longer than so many of its timeouts, which is four minutes at first.
+const JUDGED_EVERY: Duration = Duration::from_secs(45);
 const TIMEOUTS_FOR_ALL: u32 = 27;
 
 impl PeerClient {
@@ -110,15 +119,27 @@ impl PeerClient {
                 };
                 Ok::<_, Failure>((chunk, needs?, place))
             };
-            let (began, total) = (time::Instant::now(), wanted.len() as u32);
-            let is_too_slow = |done: u32| {
-                let (spent, allowed) = (began.elapsed(), TIMEOUTS_FOR_ALL * download.timeout);
-                spent > JUDGED_AFTER && done < total && spent * total > allowed * done
+            let (total, done) = (wanted.len() as u32, &AtomicU32::new(0));
+            let mut last_look = (Duration::ZERO, 0);
+            let time_left = |spent| {
+                let done = done.load(Relaxed);
+                let (since, done_then) = mem::replace(&mut last_look, (spent, done));
+                let left = ((spent - since) * (total - done)).checked_div(done - done_then);
+                let left = left.unwrap_or(Duration::MAX);
+                let is_slow = spent.saturating_add(left) > TIMEOUTS_FOR_ALL * download.timeout;
+                // Without a free place it is keys that we wait for.
+                (is_slow && places.available_permits() > 0).then_some(left)
             };
+            let mut outrun = pin!(self.clients.bulk.until_outrun(JUDGED_EVERY, time_left));
             let mut fetched = stream::iter(wanted).map(fetch).buffer_unordered(window::WIDEST);
             let mut searches = JoinSet::new();
             loop {
-                let (chunk, needs, place) = match fetched.try_next().await {
+                let next = tokio::select! {
+                    biased;
+                    next = fetched.try_next() => next,
+                    () = &mut outrun => Err(Failure::at(&self.server)(wade_net::Error::TimedOut)),
+                };
+                let (chunk, needs, place) = match next {
                     Ok(Some(fetched)) => fetched,
                     end => break (searches, end.map(drop)),
                 };
@@ -132,9 +153,7 @@ impl PeerClient {
                     stages.reach(Stage::Keyed);
                     ready.send(chunk).await.ok();
                 });
-                if is_too_slow(searches.len() as u32) {
-                    break (searches, Err(Failure::at(&self.server)(wade_net::Error::TimedOut)));
-                }
+                done.fetch_add(1, Relaxed);
             }
         };
         let load = |Subtree { prefix, digest }| {

@@ -14,6 +14,8 @@ const MAX_SEEDERS: usize = 8;
 
 /// A chunk that took longer is kept, and its seeder rests.
 const SLOW: Duration = Duration::from_millis(1500);
+/// Enough for a cold connection, the seeder's look at our key, and its wait for the chunk.
+const TIMEOUT: Duration = Duration::from_millis(2500);
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(4));
 /// Seeders that have given nothing for this long are no longer counted on.
 const COUNTED_ON_FOR: Duration = Duration::from_secs(10);
@@ -26,6 +28,8 @@ pub struct Seeders {
     last_gave: Instant,
     /// Of the requests for what the state source can spare.
     source: Record,
+    /// What is added to [`SLOW`] and [`TIMEOUT`], since our own link or processors may be what is slow.
+    allowance: Duration,
 }
 
 /// How one server has been answering.
@@ -61,7 +65,18 @@ impl Seeders {
         let record = |next_backoff| Record { in_flight: 0, backoff_until: now, next_backoff };
         let all = servers.into_iter().take(MAX_SEEDERS).map(|it| (it, record(BACKOFF.first)));
         // The source begins with a single request, as if it had failed.
-        Self { all: all.collect(), last_gave: now, source: record(BACKOFF.after(BACKOFF.first)) }
+        let source = record(BACKOFF.after(BACKOFF.first));
+        Self { all: all.collect(), last_gave: now, source, allowance: Duration::ZERO }
+    }
+
+    /// How long a seeder may take over a chunk.
+    pub fn timeout(&self) -> Duration {
+        TIMEOUT + self.allowance
+    }
+
+    /// The state source has given a chunk in that `time`. A seeder is slow only if it is much slower.
+    pub fn source_took(&mut self, time: Duration) {
+        self.allowance = 2 * time;
     }
 
     /// The one that owes us least, so that each is asked as often as it answers. Follow with
@@ -76,7 +91,7 @@ impl Seeders {
 
     pub fn ended(&mut self, now: Instant, server: &ServerName, asked: Instant, how: Service) {
         let Some(at) = self.all.iter().position(|(seeder, _)| seeder == server) else { return };
-        self.all[at].1.end(now, asked, how == Service::Gave && now - asked < SLOW);
+        self.all[at].1.end(now, asked, how == Service::Gave && now - asked < SLOW + self.allowance);
         match how {
             Service::Gave => self.last_gave = now,
             Service::Failed => {}
@@ -171,6 +186,18 @@ mod tests {
             let asked = (0..10).filter(|_| seeders.recourse(rested) == Recourse::IfIdle);
             assert_eq!(asked.count(), expected);
         }
+    }
+
+    #[test]
+    fn a_seeder_that_is_no_slower_than_the_state_source_does_not_rest() {
+        let (start, not_quick, took) = (Instant::now(), ["quick".try_into().unwrap()], 4 * TIMEOUT);
+        let mut seeders = seeders(start);
+        seeders.source_took(took);
+        let other = seeders.choose(start, &not_quick).unwrap();
+        seeders.ended(start + took, &other, start, Service::Gave);
+
+        assert!(seeders.timeout() > took);
+        assert_eq!(seeders.choose(start + took, &not_quick), Some(other));
     }
 
     #[test]

@@ -1,6 +1,7 @@
 use std::{
     net::SocketAddr,
     sync::{Arc, Weak},
+    time::Duration,
 };
 
 use anyhow::{Result, ensure};
@@ -52,6 +53,7 @@ struct Proxy {
     to_lose: watch::Sender<Option<String>>,
     to_delay: watch::Sender<Option<String>>,
     to_stall: watch::Sender<Option<String>>,
+    to_trickle: watch::Sender<Option<(String, Duration)>>,
 }
 
 type OwnAnswer = Box<dyn Fn(&str) -> Option<(u16, &'static str)> + Send + Sync>;
@@ -107,6 +109,11 @@ impl Gate {
     /// From now on, the last byte of the answer to a request that contains `pattern` waits.
     pub(crate) fn hold_ends_of_answers(&self, pattern: &str) {
         self.proxy.to_stall.send_replace(Some(pattern.to_owned()));
+    }
+
+    /// The next answer to such a request comes in many pieces over that `time`, as on a slow link.
+    pub(crate) fn trickle_an_answer(&self, pattern: &str, time: Duration) {
+        self.proxy.to_trickle.send_replace(Some((pattern.to_owned(), time)));
     }
 
     /// From now on it answers every request itself, as a proxy does that has lost its route.
@@ -221,6 +228,7 @@ impl Proxy {
             to_lose: watch::Sender::default(),
             to_delay: watch::Sender::default(),
             to_stall: watch::Sender::default(),
+            to_trickle: watch::Sender::default(),
             forbidden: watch::Sender::default(),
             own_answer: watch::Sender::default(),
         }
@@ -244,6 +252,20 @@ impl Proxy {
     async fn answer(&self, request: Request<Incoming>) -> Result<Response<Either<Whole, InParts>>> {
         let line = request.uri().to_string();
         let answer = self.forward(request).await?;
+        let mut trickle = None;
+        self.to_trickle.send_modify(|it| trickle = it.take_if(|it| line.contains(&it.0)));
+        if let Some((_, time)) = trickle {
+            let (head, body) = answer.into_parts();
+            let body = body.collect().await.map_err(anyhow::Error::msg)?.to_bytes();
+            let pieces =
+                Vec::from_iter(body.chunks(body.len() / 50 + 1).map(|it| body.slice_ref(it)));
+            let pause = time / pieces.len() as u32;
+            let parts = stream::iter(pieces).then(move |piece| async move {
+                tokio::time::sleep(pause).await;
+                Ok(Frame::data(piece))
+            });
+            return Ok(Response::from_parts(head, Either::Right(StreamBody::new(parts.boxed()))));
+        }
         if self.to_stall.borrow().as_ref().is_none_or(|pattern| !line.contains(pattern)) {
             return Ok(answer.map(Either::Left));
         }

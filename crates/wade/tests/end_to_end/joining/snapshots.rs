@@ -1,6 +1,6 @@
 //! A large room's members come in chunks, from the resident or from earlier newcomers.
 
-use std::{cell::Cell, future::pending, sync::Mutex};
+use std::{cell::Cell, future::pending, sync::Mutex, time::Duration};
 
 use axum::{Router, routing::any};
 use futures_util::future::join_all;
@@ -332,4 +332,17 @@ async fn a_manifest_with_an_empty_chunk_does_not_empty_the_room() {
 #[tokio::test]
 async fn a_manifest_without_chunks_does_not_empty_the_room() {
     a_first_manifest_is_of_no_use(|it| it["chunks"] = json!([])).await;
+}
+
+/// The source may be silent for 9 s.
+#[tokio::test]
+async fn a_download_goes_on_for_as_long_as_bytes_come() {
+    let world = World::new();
+    let (crowd, newcomer) = tokio::join!(Crowd::new(&world), world.wade());
+    crowd.gate.trickle_an_answer(CHUNK, Duration::from_secs(13));
+
+    crowd.admit_fully(&newcomer).await;
+
+    let requests = crowd.gate.requests();
+    assert_eq!(requests.iter().filter(|it| it.contains(manifest::PARAMETER)).count(), 1);
 }
