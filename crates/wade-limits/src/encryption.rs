@@ -45,7 +45,13 @@ pub const TO_DEVICE_FROM_MEMBERS: Rate = Rate {
     quota: Quota { name: "member_to_device_bytes", each: 64 * MIB, light: MIB, total: 256 * MIB },
     period: Duration::from_mins(1),
 };
-/// The same for a stranger, which only sends invitations. It pays for each device's copy.
+/// What a member may send beyond those two. A Synapse that is refused sends nothing else meanwhile, so a
+/// burst is stored, and only a flood that goes on is refused.
+pub const TO_DEVICE_BURSTS: Rate = Rate {
+    quota: Quota { name: "to_device_bursts", each: 128 * MIB, light: MIB, total: 512 * MIB },
+    period: Duration::from_hours(24),
+};
+/// What a stranger may send, which is only for invitations. It pays for each device's copy.
 pub const TO_DEVICE_FROM_STRANGERS: Rate = Rate {
     quota: Quota {
         name: "stranger_to_device_bytes",

@@ -34,6 +34,7 @@ pub struct ToDevice {
     oldest: Memo<Option<StreamPosition>>,
     from_users: Arc<RateLimiter<OwnedUserId>>,
     from_members: Arc<RateLimiter<OwnedServerName>>,
+    bursts: Arc<RateLimiter<OwnedServerName>>,
     from_strangers: Arc<RateLimiter<OwnedServerName>>,
     overflow: Arc<RateLimiter<OwnedServerName>>,
 }
@@ -57,15 +58,25 @@ impl ToDevice {
     ) -> Self {
         let from_users =
             RateLimiter::new(limits::TO_DEVICE_FROM_USERS, RateLimits::Enforced).into();
-        let [from_members, from_strangers, overflow] = [
+        let [from_members, bursts, from_strangers, overflow] = [
             limits::TO_DEVICE_FROM_MEMBERS,
+            limits::TO_DEVICE_BURSTS,
             limits::TO_DEVICE_FROM_STRANGERS,
             limits::TO_DEVICE_OVERFLOW,
         ]
         .map(|rate| RateLimiter::new(rate, RateLimits::Enforced).into());
         let oldest = Memo::new(Kind::ToDevice);
-        let to_device =
-            Self { store, peers, edus, oldest, from_users, from_members, from_strangers, overflow };
+        let to_device = Self {
+            store,
+            peers,
+            edus,
+            oldest,
+            from_users,
+            from_members,
+            bursts,
+            from_strangers,
+            overflow,
+        };
         let receiver = to_device.clone();
         handlers.register_raw("m.direct_to_device", move |origin, content| {
             let edu = serde_json::from_str(content.get()).map_err(MatrixError::bad_json)?;
@@ -155,14 +166,32 @@ impl ToDevice {
             }
             self.from_strangers.charge(&origin, cost);
         } else {
-            self.from_users.check_up_to_a_share(&sender, stored_bytes)?;
-            self.from_members.check_up_to_a_share(&origin, stored_bytes)?;
-            self.peers.spend_disk(&origin, stored_bytes)?;
-            self.from_users.charge(&sender, stored_bytes);
-            self.from_members.charge(&origin, stored_bytes);
+            self.charge_member(&sender, &origin, stored_bytes)?;
             batch.add_to_device_id(origin.as_str(), &id, limits::TO_DEVICE_IDS);
         }
         self.commit_once(batch, &sender, updates).await
+    }
+
+    /// A burst is not charged to the server's rate, which its other users need.
+    fn charge_member(
+        &self,
+        sender: &OwnedUserId,
+        origin: &OwnedServerName,
+        bytes: usize,
+    ) -> Result<()> {
+        let within_rates = (self.from_users.check_up_to_a_share(sender, bytes))
+            .and_then(|()| self.from_members.check_up_to_a_share(origin, bytes));
+        if let Err(exceeded) = within_rates {
+            self.bursts.check(origin, bytes).or(Err(exceeded))?;
+        }
+        self.peers.spend_disk(origin, bytes)?;
+        if within_rates.is_ok() {
+            self.from_users.charge(sender, bytes);
+            self.from_members.charge(origin, bytes);
+        } else {
+            self.bursts.charge(origin, bytes);
+        }
+        Ok(())
     }
 
     /// Refuses a stranger whose message ID we could keep only by forgetting another's too soon.

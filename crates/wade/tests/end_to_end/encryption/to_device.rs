@@ -407,6 +407,16 @@ async fn a_strangers_repeat_is_recognized_however_many_strangers_there_are() {
     assert_eq!(drained(&bob).await, ["key", "next", "late"]);
 }
 
+#[tokio::test]
+async fn a_burst_beyond_one_users_rate_does_not_stop_a_server_that_has_one_queue() {
+    let world = World::new();
+    let (server, bob, peer) = with_a_member(&world).await;
+    for id in (0..8).map(|number| number.to_string()) {
+        let junk = direct(&peer, "mallory", &id, json!({ &bob.id: { "*": padded("", 10 << 20) } }));
+        push_all(&peer, &server, &[junk]).await.ok();
+    }
+}
+
 /// Synapse has one queue for each destination, and repeats a refused transaction before any other.
 #[tokio::test]
 #[should_panic(expected = "known issue: one user over the rate has a whole transaction refused")]
