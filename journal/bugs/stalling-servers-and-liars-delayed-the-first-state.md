@@ -15,7 +15,7 @@ The one that begins has the next turn, without a pause, and no more are sounded 
 
 **The cost.** From the third timeout on, up to 64 servers of each kind may make a list that we do not read. If none of them begins within 90 s, the others are asked sooner, but only their first time.
 
-**What is left.** Servers that begin an answer and then stall are still waited for in turn, and so are liars once anybody has told an unusable state at the join. Sounding gets past about 340 stalling servers a minute.
+**What is left.** A sounding has since come to read 256 KiB (`an_answer_that_begins_and_then_stalls_does_not_flow`). Servers that stall only after that are still waited for in turn, and so are liars once anybody has told an unusable state at the join. Sounding gets past about 340 stalling servers a minute.
 
 **What failed.** Once the state at the join was widely unusable, we let each server waste one download of an older state without the two minutes. A room whose honest states are all unusable then made more whole downloads than
 `other_events_and_servers_still_get_turns_if_no_witness_has_a_usable_state_at_the_join` allows, and eight liars still took over ten minutes. So

@@ -25,7 +25,7 @@ use crate::Error;
 
 /// How much of a spooled body must arrive within each stall timeout. Counting any byte as progress
 /// would let a peer trickle for ever.
-const SPOOL_STEP: usize = 256 * 1024;
+pub(crate) const SPOOL_STEP: usize = 256 * 1024;
 
 /// The most memory that a zstd body may ask for: 8 MiB (RFC 9659).
 const MAX_WINDOW_LOG: u32 = 23;
@@ -75,16 +75,17 @@ pub(crate) async fn read_start(
     Ok(Response::from_parts(head, start))
 }
 
-/// The first few bytes of a body, or none if it is empty.
+/// The start of a body, with `at_least` so many bytes after any white space, or else all of it.
 pub(crate) async fn first_bytes(
     response: Response<Incoming>,
+    at_least: usize,
     max_bytes: u64,
 ) -> Result<Vec<u8>, Error> {
     let (head, mut body) = response.into_parts();
     let mut decoder = Decoder::new(&head.headers, Vec::new(), max_bytes)?;
     while let Some(chunk) = next_chunk(&mut body).await? {
         let written = decoder.write(&chunk);
-        if !decoder.sink().trim_ascii_start().is_empty() {
+        if decoder.sink().trim_ascii_start().len() >= at_least {
             return Ok(decoder.sink().clone());
         }
         written?;

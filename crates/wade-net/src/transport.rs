@@ -170,7 +170,16 @@ impl Begun {
 
     /// Reads just enough to see that the answer is the server's own, and hangs up.
     pub async fn check(self) -> Result<(), Error> {
-        let start = body::first_bytes(self.exchange.response, sizes::EVENT_ANSWER as u64);
+        self.check_start(1, sizes::EVENT_ANSWER).await
+    }
+
+    /// The same, and reads on for long enough to see that the answer does not stall at once.
+    pub async fn check_flow(self) -> Result<(), Error> {
+        self.check_start(body::SPOOL_STEP, 8 * body::SPOOL_STEP).await
+    }
+
+    async fn check_start(self, at_least: usize, at_most: usize) -> Result<(), Error> {
+        let start = body::first_bytes(self.exchange.response, at_least, at_most as u64);
         own_answer::check_start(
             &time::timeout(self.limits.stall, start).await.or(Err(Error::TimedOut))??,
         )

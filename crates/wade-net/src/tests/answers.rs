@@ -192,6 +192,17 @@ async fn a_spooled_answer_that_drips_times_out_though_it_never_stalls() {
 }
 
 #[tokio::test]
+async fn an_answer_that_begins_and_then_stalls_does_not_flow() {
+    for (length, stall) in [(1000, Duration::from_millis(200)), (1 << 20, GENEROUS.stall)] {
+        let start = stream::iter([Ok::<_, Infallible>("{".repeat(length))]);
+        let stalling = move || async move { Body::from_stream(start.chain(stream::pending())) };
+        let (transport, name) = peer(any(stalling)).await;
+        let begun = transport.begin(&name, Version::new(), SpoolLimits { stall, ..GENEROUS }).await;
+        assert_eq!(begun.unwrap().check_flow().await.is_ok(), length > 1000);
+    }
+}
+
+#[tokio::test]
 async fn answers_that_go_on_and_on_keep_no_other_request_waiting() {
     let answer = async |head: Parts| match head.method == http::Method::PUT {
         true => Body::from("{}"),

@@ -98,13 +98,13 @@ impl PeerClient {
         self.ids_in(self.ask_for_ids(event, None, timeout).await?, None).map(Arc::new)
     }
 
-    /// Whether the server begins to list the state before `event` in time. The list itself is not read.
+    /// Whether the server begins to list the state before `event` in time, and goes on. Only the list's start is read.
     pub(crate) async fn begins_to_list(&self, event: &EventId, timeout: Duration) -> bool {
         let request = get_room_state_ids::v1::Request::new(event.into(), self.room.id().into());
         let beginning = async {
             self.check_standing(event).await?;
             let answer = self.clients.bulk.begin(&self.server, request, timeout).await?;
-            answer.check().await.map_err(Failure::at(&self.server))
+            answer.check_flow().await.map_err(Failure::at(&self.server))
         };
         beginning.await.is_ok()
     }

@@ -1,7 +1,7 @@
 //! Finding a server that tells the first state, when those that answer a [roll call](super::roll_call) stall.
 //!
 //! Such a server looks like a Synapse that is building its answer, and costs minutes in its turn. So many are
-//! asked for their list at once. We hang up as soon as an answer begins, and that server has the next turn.
+//! asked for their list at once. We hang up as soon as an answer is well under way, and that server has the next turn.
 
 use std::{
     collections::{BTreeSet, VecDeque},
