@@ -82,6 +82,20 @@ pub(crate) async fn read_as_member<T: Send + 'static>(
     read_as_anyone(rooms, room, server, read).await
 }
 
+/// Admits a server that another has vouched for, unless we know of anything against it.
+pub(crate) async fn admit_unless_out(
+    rooms: &Rooms,
+    room: &RoomId,
+    server: &ServerName,
+) -> Result<()> {
+    let admit = |view: &View, server: &ServerName| match view.access(server)? {
+        Access::Member => Ok(()),
+        Access::Outsider if view.acl_allows(server)? => Ok(()),
+        access => Err(refusal(view, &access)),
+    };
+    read_as_anyone(rooms, room, server, admit).await
+}
+
 /// Runs `read` for a server that is in the room, or with its removal for one that was.
 pub(crate) async fn read_until_removal<T: Send + 'static>(
     rooms: &Rooms,

@@ -27,11 +27,15 @@ pub struct Request {
     #[ruma_api(query)]
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub if_idle: bool,
+    /// From the manifest, for a seeder that has yet to hear of the caller's join.
+    #[ruma_api(query)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pass: Option<String>,
 }
 
 impl Request {
     pub fn new(room_id: OwnedRoomId, snapshot: u32, digest: String) -> Self {
-        Self { room_id, snapshot: snapshot.to_string(), digest, if_idle: false }
+        Self { room_id, snapshot: snapshot.to_string(), digest, if_idle: false, pass: None }
     }
 }
 

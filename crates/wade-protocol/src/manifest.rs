@@ -18,6 +18,9 @@ pub struct Manifest {
     pub id: u32,
     /// Of the state source's key that seals the chunks.
     pub key_id: String,
+    /// The state source's word to the seeders that the asker may have the chunks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pass: Option<String>,
     pub chunks: Vec<Listed>,
     /// Servers that began to fetch this snapshot earlier.
     #[serde(rename = "relays")]

@@ -8,6 +8,7 @@
 
 pub(crate) mod chunk;
 mod chunk_file;
+mod pass;
 mod plan;
 pub(crate) mod records;
 mod seeders;
@@ -20,20 +21,20 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use ruma::{OwnedRoomId, OwnedServerName, RoomId};
+use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
 use tokio::time::{self, Instant};
-use wade_graph::{Digest, FullState, Identity};
+use wade_graph::{Digest, FullState, Identity, VerifyKey};
 use wade_keys::threads::Background;
 use wade_protocol::manifest::Manifest;
 use wade_rooms::{KnownHashes, Room, View};
 use wade_tasks::spawn_worker;
 
-use self::plan::Plan;
 pub use self::{
     chunk_file::ChunkFile,
     records::Reader,
     seeders::{Recourse, Seeders, Service},
 };
+use self::{pass::Pass, plan::Plan};
 use crate::failure::Result;
 
 /// In each room. The older ones are for newcomers that are still at work on them.
@@ -75,6 +76,8 @@ struct Snapshot {
     chunk_file: Arc<ChunkFile>,
     /// If we are its state source.
     plan: Option<Arc<Plan>>,
+    /// If we are a seeder, the key of its state source.
+    source: Option<VerifyKey>,
 }
 
 /// What a server is given that asks for a manifest.
@@ -128,7 +131,7 @@ impl Snapshots {
                 return Ok(Offer::List);
             }
             let plan = this.present_plan(&of, view)?;
-            let manifest = plan.manifest(view, state, asker, this.0.identity.key_id())?;
+            let manifest = plan.manifest(view, of.id(), state, asker, &this.0.identity)?;
             Ok(manifest.map_or(Offer::List, Offer::Manifest))
         })
         .await
@@ -148,7 +151,7 @@ impl Snapshots {
             kept_until += PURGE_EVERY;
         }
         let plan = Arc::new(Plan::cut(view, present, kept_until)?);
-        let chunk_file = Arc::downgrade(&self.add(room.id(), plan.id, Some(plan.clone()))?);
+        let chunk_file = Arc::downgrade(&self.add(room.id(), plan.id, Some(plan.clone()), None)?);
         spawn_worker(
             "snapshot packing",
             self.clone().pack_all(room.clone(), chunk_file, plan.clone()),
@@ -170,13 +173,25 @@ impl Snapshots {
     }
 
     /// Where to put the chunks of another server's snapshot. It blocks.
-    pub(crate) fn stock_for(&self, room: &RoomId, id: u32) -> Result<Arc<ChunkFile>> {
-        self.add(room, id, None)
+    pub(crate) fn stock_for(
+        &self,
+        room: &RoomId,
+        id: u32,
+        source: VerifyKey,
+    ) -> Result<Arc<ChunkFile>> {
+        self.add(room, id, None, Some(source))
+    }
+
+    /// Whether the state source of a snapshot that we seed has given `pass` to `holder`.
+    pub fn honours(&self, room: &RoomId, snapshot: u32, holder: &ServerName, pass: &str) -> bool {
+        let source = self.find(room, |c| c.chunk_file.id == snapshot).and_then(|c| c.source);
+        source.is_some_and(|source| Pass { room, snapshot, holder }.is_signed_by(&source, pass))
     }
 
     /// Sealed, and packed now if it is ours and its turn has not yet come.
     pub async fn chunk(&self, room: &Room, id: u32, digest: Digest) -> Result<Option<Vec<u8>>> {
-        let Some(Snapshot { chunk_file, plan }) = self.find(room.id(), |c| c.chunk_file.id == id)
+        let Some(Snapshot { chunk_file, plan, .. }) =
+            self.find(room.id(), |c| c.chunk_file.id == id)
         else {
             return Ok(None);
         };
@@ -222,12 +237,18 @@ impl Snapshots {
         Some(found)
     }
 
-    fn add(&self, room: &RoomId, id: u32, plan: Option<Arc<Plan>>) -> Result<Arc<ChunkFile>> {
+    fn add(
+        &self,
+        room: &RoomId,
+        id: u32,
+        plan: Option<Arc<Plan>>,
+        source: Option<VerifyKey>,
+    ) -> Result<Arc<ChunkFile>> {
         let chunk_file = Arc::new(ChunkFile::new(id, &self.0.folder)?);
         let mut rooms = self.0.rooms.lock();
         let snapshots = rooms.entry(room.to_owned()).or_default();
         snapshots.drain(..snapshots.len().saturating_sub(MAX_STOCKS - 1));
-        snapshots.push(Snapshot { chunk_file: chunk_file.clone(), plan });
+        snapshots.push(Snapshot { chunk_file: chunk_file.clone(), plan, source });
         spawn_worker(
             "snapshot expiry",
             self.clone().clear_when_idle(room.to_owned(), Arc::downgrade(&chunk_file)),

@@ -11,7 +11,11 @@ use wade_protocol::{
 use wade_resync::snapshot::Snapshots;
 use wade_rooms::Rooms;
 
-use super::{Streams, gate::read_as_member, peer::Peer};
+use super::{
+    Streams,
+    gate::{admit_unless_out, read_as_member},
+    peer::Peer,
+};
 
 /// Whoever would have to wait longer for the uplink is told to try elsewhere.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
@@ -29,7 +33,12 @@ pub(crate) async fn chunk(
         true => Err(MatrixError::limit_exceeded(LONGEST_WAIT)),
         false => Ok(()),
     };
-    read_as_member(&rooms, &request.room_id, &origin, |_, _| Ok(())).await?;
+    let pass = request.snapshot.parse().ok().zip(request.pass.as_deref());
+    if pass.is_some_and(|(id, pass)| snapshots.honours(&request.room_id, id, &origin, pass)) {
+        admit_unless_out(&rooms, &request.room_id, &origin).await?;
+    } else {
+        read_as_member(&rooms, &request.room_id, &origin, |_, _| Ok(())).await?;
+    }
     let missing = || MatrixError::not_found("No such chunk is held here");
     let name =
         request.snapshot.parse().ok().zip(EncodedDigest::parse(&request.digest).map(Into::into));

@@ -24,6 +24,8 @@ use crate::{
 };
 
 const SEEDERS_PER_CHUNK: usize = 2;
+/// A signature in Base64. The state source must not have us send more to the servers that it names.
+const LONGEST_PASS: usize = 88;
 
 const PAUSE_WHEN_BUSY: Duration = Duration::from_millis(500);
 /// A crowded state source closes a connection now and then. To give it up for that would have a plain
@@ -38,6 +40,7 @@ pub(super) struct Download<'a> {
     source: &'a PeerClient,
     snapshot: u32,
     key: VerifyKey,
+    pass: Option<String>,
     pub(super) timeout: Duration,
     /// When the state source last gave us a byte.
     heard: Mutex<Instant>,
@@ -62,12 +65,13 @@ impl<'a> Download<'a> {
         let key = key.ok_or_else(|| Failure::bad_answer(server, "its key is unavailable"))?;
         let (snapshots, id, snapshot) =
             (clients.snapshots.clone(), room.id().to_owned(), manifest.id);
-        let chunk_file = room.read(move |_| snapshots.stock_for(&id, snapshot)).await?;
+        let chunk_file = room.read(move |_| snapshots.stock_for(&id, snapshot, key)).await?;
         let seeders = Seeders::new(Instant::now(), manifest.seeders.clone()).into();
         Ok(Self {
             source,
             snapshot,
             key,
+            pass: manifest.pass.clone().filter(|pass| pass.len() <= LONGEST_PASS),
             timeout,
             heard: Instant::now().into(),
             advanced: Instant::now().into(),
@@ -150,7 +154,8 @@ impl<'a> Download<'a> {
             let asked = Instant::now();
             let Some(seeder) = self.seeders.lock().choose(asked, &tried) else { break };
             let timeout = self.seeders.lock().timeout();
-            let answer = self.ask(&seeder, self.request_for(digest), timeout, &|| {});
+            let request = Request { pass: self.pass.clone(), ..self.request_for(digest) };
+            let answer = self.ask(&seeder, request, timeout, &|| {});
             let outcome = answer.and_then(|sealed| self.stock(&seeder, digest, sealed)).await;
             self.seeders.lock().ended(Instant::now(), &seeder, asked, service(&outcome));
             match outcome {

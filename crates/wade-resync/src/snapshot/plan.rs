@@ -3,13 +3,16 @@
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
 use parking_lot::Mutex;
-use ruma::{OwnedEventId, OwnedServerName};
+use ruma::{OwnedEventId, OwnedServerName, RoomId};
 use tokio::time::Instant;
-use wade_graph::{Change, Digest, EventIndex, FullState, Prefix, Subtree};
+use wade_graph::{Change, Digest, EventIndex, FullState, Identity, Prefix, Subtree};
 use wade_protocol::manifest::Manifest;
 use wade_rooms::{KnownHashes, LogIndex, PackedEvent, Result, View};
 
-use super::chunk::{Events, MAX_JSON_BYTES};
+use super::{
+    chunk::{Events, MAX_JSON_BYTES},
+    pass::Pass,
+};
 use crate::large_answer::Listing;
 
 /// A chunk is then about 700 kB at most, and a sixteenth of that at least.
@@ -81,9 +84,10 @@ impl Plan {
     pub(super) fn manifest(
         &self,
         view: &View,
+        room: &RoomId,
         state: FullState,
         asker: OwnedServerName,
-        key_id: String,
+        identity: &Identity,
     ) -> Result<Option<Manifest>> {
         let Some(changes) = self.changes(view, state, 2 * MAX_DRIFT)? else { return Ok(None) };
         let old = || changes.iter().filter_map(|change| change.old);
@@ -100,7 +104,8 @@ impl Plan {
         let Some(access) = view.state_access(&asker, None)? else { return Ok(None) };
         Ok(Some(Manifest {
             id: self.id,
-            key_id,
+            key_id: identity.key_id(),
+            pass: Some(Pass { room, snapshot: self.id, holder: &asker }.signed_by(identity)),
             chunks: self.subtrees.iter().map(Into::into).collect(),
             seeders: self.seeders_for(asker),
             removed: old().map(|entry| entry.hash.event_id()).collect(),

@@ -363,7 +363,7 @@ impl View {
         Ok(Removal::read(&self.cache, server)?.map_or(Access::Outsider, Access::Removed))
     }
 
-    pub(super) fn acl_allows(&self, server: &ServerName) -> Result<bool> {
+    pub fn acl_allows(&self, server: &ServerName) -> Result<bool> {
         Ok(self.status.acl.allows(server)
             && self.displaced_acl()?.is_none_or(|it| ServerAcl::set_by(&it).allows(server)))
     }

@@ -4,6 +4,13 @@ use std::{cell::Cell, future::pending, sync::Mutex, time::Duration};
 
 use axum::{Router, routing::any};
 use futures_util::future::join_all;
+use ruma::{
+    api::federation::membership::{
+        create_leave_event::v2 as send_leave, prepare_leave_event::v1 as make_leave,
+    },
+    serde::{Base64, base64::UrlSafe},
+    signatures::KeyPair,
+};
 use serde_json::{Value, json};
 use wade_graph::Identity;
 use wade_protocol::{chunk, manifest};
@@ -270,6 +277,42 @@ async fn a_server_that_is_not_in_the_room_gets_no_chunk() {
     for holder in [&crowd.hub, &newcomer] {
         stranger.ask(holder.name(), request.clone()).await.refused(403, "M_FORBIDDEN");
     }
+}
+
+/// The stranger stands for a newcomer whose join has not reached the seeder.
+#[tokio::test]
+async fn a_seeder_serves_whom_the_state_source_has_given_a_pass_unless_it_knows_better() {
+    let world = World::new();
+    let (crowd, (seeder, gate), follower, stranger) =
+        tokio::join!(Crowd::new(&world), world.gated_wade(), world.wade(), Puppet::new(&world));
+    let bob = crowd.admit_fully(&seeder).await;
+    crowd.admit_fully(&follower).await;
+    let asked = gate.is_asked(CHUNK).await;
+    let (path, followers_pass) = asked.split_once("?pass=").expect("it shows a pass");
+    let [_, id, ..] = Vec::from_iter(path.rsplit('/'))[..] else { panic!("{asked}") };
+    let pass_of = |holder: &str| {
+        let statement = format!("org.riverbendcommons.pass {} {id} {holder}", crowd.room);
+        let signature = crowd.hub.identity().key_pair.sign(statement.as_bytes());
+        Base64::<UrlSafe, _>::new(signature.as_bytes()).encode()
+    };
+    assert_eq!(followers_pass, pass_of(follower.name()));
+    // For a chunk that there is not, since the puppet reads only JSON.
+    let ask_with = async |pass: String| {
+        let request =
+            chunk::Request::new(crowd.room.parse().unwrap(), id.parse().unwrap(), "A".repeat(43));
+        stranger.ask(seeder.name(), chunk::Request { pass: Some(pass), ..request }).await.status
+    };
+
+    assert_eq!(ask_with(followers_pass.into()).await, 403);
+    assert_eq!(ask_with(pass_of(stranger.name())).await, 404, "it is not admitted");
+
+    stranger.join(&crowd.room, crowd.hub.name()).await;
+    let (hub, room) = (crowd.hub.name(), || crowd.room.parse().unwrap());
+    let template = stranger.ask(hub, make_leave::Request::new(room(), stranger.user())).await.ok();
+    let (leave, json) = stranger.sign(&template);
+    stranger.ask(hub, send_leave::Request::new(room(), leave, json)).await.ok();
+    converge(&bob, &crowd.ada, &crowd.room).await;
+    assert_eq!(ask_with(pass_of(stranger.name())).await, 403);
 }
 
 /// The hub is the only witness, so what it omits stays omitted. It can add nothing that is not signed.
