@@ -3,6 +3,7 @@
 mod chart;
 mod cost;
 mod joins;
+mod laggards;
 mod latency;
 mod page;
 mod spread;
@@ -19,6 +20,7 @@ pub(crate) use self::page::page;
 pub use self::{
     cost::{Cost, Role},
     joins::{Hospitality, JoinFigures},
+    laggards::Laggard,
     spread::Spread,
     time_spent::TimeSpent,
 };
@@ -82,10 +84,13 @@ pub struct Report {
     pub converse_ms: Option<Spread>,
     pub return_ms: Option<Spread>,
     pub full_state_s: Option<Spread>,
+    /// A flag that still stands counts until the end of the run.
+    pub unflagged_s: Option<Spread>,
     pub send_ms: Option<Spread>,
     /// Sends that never got an event ID, and so are not in `send_ms`.
     pub sends_failed: usize,
     pub visible_ms: Option<Spread>,
+    pub laggards: Vec<Laggard>,
     /// For each answer to one of the crowd, from when the oldest of its news was due.
     pub crowd_ms: Option<Spread>,
     pub stall_ms: Option<f64>,
@@ -117,11 +122,12 @@ pub(crate) struct Measurements<'h> {
     joins: Vec<JoinFigures>,
     hospitality: Option<Hospitality>,
     time_spent: Option<TimeSpent>,
-    journeys: Vec<Journey>,
+    journeys: Vec<Journey<'h>>,
     speak: Samples,
     converse: Samples,
     returns: Samples,
     full_state: Samples,
+    unflagged: Samples,
     send: Samples,
     sends_failed: usize,
     visible: Samples,
@@ -135,7 +141,7 @@ pub(crate) struct Measurements<'h> {
 }
 
 impl<'h> Measurements<'h> {
-    pub(crate) fn take(case: &Case, judgement: &Judgement<'h>) -> Self {
+    pub(crate) fn take(case: &Case<'h>, judgement: &Judgement<'h>) -> Self {
         let sightings = &judgement.sightings;
         let take_apart = |arrival| {
             let speech = Speech::of(case, sightings, arrival);
@@ -148,6 +154,9 @@ impl<'h> Measurements<'h> {
         let (journeys, sends) =
             (latency::journeys(case, sightings), latency::sends(case, |_| true));
         let joined = arrivals.iter().map(|(it, _)| it).filter(|it| it.returned.is_some());
+        let until = |step: fn(&Arrival) -> Option<Time>| {
+            joined.clone().map(|it| step(it).unwrap_or(case.end).since(it.join.due)).collect()
+        };
         let to_converse = |&(Arrival { join, .. }, spoke): &(Arrival, Option<Time>)| {
             Some(spoke?.max(joins::history_shown(case, join)?).since(join.due))
         };
@@ -155,7 +164,8 @@ impl<'h> Measurements<'h> {
             converse: arrivals.iter().filter_map(to_converse).collect(),
             speak: arrivals.iter().filter_map(|(it, at)| Some((*at)?.since(it.join.due))).collect(),
             returns: return_times(case, sightings).into_iter().collect(),
-            full_state: joined.map(|it| it.full.unwrap_or(case.end).since(it.join.due)).collect(),
+            full_state: until(|it| it.full),
+            unflagged: until(|it| it.flag.ended),
             send: sends.iter().flatten().copied().collect(),
             sends_failed: sends.iter().filter(|took| took.is_none()).count(),
             visible: journeys.iter().map(|journey| journey.visible).collect(),
@@ -212,9 +222,11 @@ impl Report {
             converse_ms: measured.converse.spread(MILLISECOND),
             return_ms: measured.returns.spread(MILLISECOND),
             full_state_s: measured.full_state.spread(SECOND),
+            unflagged_s: measured.unflagged.spread(SECOND),
             send_ms: measured.send.spread(MILLISECOND),
             sends_failed: measured.sends_failed,
             visible_ms: measured.visible.spread(MILLISECOND),
+            laggards: laggards::find(&measured.journeys, case.start),
             crowd_ms: measured.crowd.spread(MILLISECOND),
             stall_ms: stall.map(in_ms),
             echo_ms: measured.service.echo.map(in_ms),
@@ -297,6 +309,7 @@ impl Report {
             spread("Time to converse", self.converse_ms, MILLISECOND),
             spread("Time to return", self.return_ms, MILLISECOND),
             spread("Full state", self.full_state_s, SECOND),
+            spread("Unflagged state", self.unflagged_s, SECOND),
             spread("Send", self.send_ms, MILLISECOND),
             spread("Visible everywhere", self.visible_ms, MILLISECOND),
             spread("Shown to the crowd", self.crowd_ms, MILLISECOND),
@@ -377,6 +390,7 @@ impl fmt::Display for Report {
         }
         write!(f, "\n{joins}")?;
         self.time_spent.iter().try_for_each(|it| it.fmt(f))?;
+        laggards::table(&self.laggards).fmt(f)?;
         costs.fmt(f)?;
         for (&promise, tally) in &self.findings.promises {
             let verdict = self.verdict(promise);
