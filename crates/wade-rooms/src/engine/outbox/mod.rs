@@ -10,11 +10,13 @@ mod exits;
 mod holds;
 mod hole_search;
 mod kicks;
+mod late_members;
 mod lost_joins;
 mod lost_removals;
 mod memberships;
 mod rejoin;
 mod removals;
+mod server_holds;
 mod stale_templates;
 mod unchecked_auth;
 

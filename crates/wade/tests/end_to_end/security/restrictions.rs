@@ -302,19 +302,29 @@ async fn no_route_serves_a_server_whose_ban_is_attested() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a pending ban keeps no event from its server")]
 async fn no_route_serves_a_server_whose_ban_is_pending() {
-    let found = routes_that_tell_a_banned_server(Known::Pending).await;
-    assert!(found.is_empty(), "known issue: a pending ban keeps no event from its server");
+    assert_eq!(routes_that_tell_a_banned_server(Known::Pending).await, [].into());
 }
 
-/// An event whose state is known cannot follow a pending ban, so that state decides who has it.
 #[tokio::test]
-async fn a_server_whose_ban_is_pending_gets_only_events_that_do_not_follow_it() {
-    let found = routes_that_tell_a_banned_server(Known::Pending).await;
-    let by_event =
-        ["/event/", "/backfill/", "/get_missing_events/", "/state/", ".missed/", ".auth_events/"];
-    assert!(found.iter().all(|route| by_event.iter().any(|it| route.contains(it))), "{found:?}");
+async fn a_server_is_pushed_what_a_false_ban_has_kept_back() {
+    let mut scene = Scene::new(Known::Pending).await;
+    let (dan, content) = (&scene.dan.id, json!({ "membership": "leave" }));
+    let leave = scene.dans_pen().await.event("m.room.member", Some(dan), content, &scene.open);
+    let ban = scene.dans_ban(scene.eve.user().as_str(), leave.id().as_str()).await;
+    scene.dan_pushes(&scene.home, &ban).await;
+    scene.home.crash_and_restart().await;
+    let Scene { room, carol, eve, home, .. } = &scene;
+    let is_from_us = || {
+        let pushers = eve.pushers_of(|it| it["content"]["body"] == SECRET);
+        pushers.iter().any(|it| it == home.name())
+    };
+    scene.ada.sees(room, &carol.say(room, SECRET).await).await;
+    assert!(!is_from_us());
+
+    scene.dan_pushes(home, &leave).await;
+
+    eventually("its own server pushes it", async || is_from_us().then_some(())).await;
 }
 
 #[tokio::test]
@@ -432,17 +442,12 @@ async fn a_receipt_is_kept_though_its_users_ban_is_pending() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a receipt that the gate has withheld is never sent")]
 async fn a_server_is_sent_the_receipts_that_a_false_ban_has_kept_back() {
-    let Scene { carol, eve, home, .. } = &receipts_cross_a_false_ban().await;
+    let Scene { carol, eve, .. } = &receipts_cross_a_false_ban().await;
 
-    // A server's EDUs are sent in order.
-    let other = carol.create_public_room().await;
-    eve.join(&other, home.name()).await;
-    carol.types(&other, 600_000).await.ok();
+    let edus = json!(eve.is_sent_edu("m.receipt").await).to_string();
 
-    let is_sent = json!(eve.is_sent_edu_with(&other).await).to_string().contains("m.receipt");
-    assert!(is_sent, "known issue: a receipt that the gate has withheld is never sent");
+    assert!(edus.contains(&carol.id), "{edus}");
 }
 
 #[tokio::test]
@@ -519,6 +524,49 @@ async fn nobody_walks_into_a_room_whose_closing_is_attested() {
     stranger.try_join(room, hub.name()).await.refused(403, "M_FORBIDDEN");
     assert_ne!(stranger.get(&format!("/_matrix/client/v1/room_summary/{room}")).await.status, 200);
     carol.say(room, "The members go on").await;
+}
+
+async fn an_upgrade_keeps_out_whom_the_old_room_did(known: Known) {
+    let scene = Scene::new(known).await;
+    let mut levels = scene.ada.content(&scene.room, "m.room.power_levels").await.ok();
+    levels["users"][&scene.carol.id] = 150.into();
+    let (ada, room) = (&scene.ada, &scene.room.clone());
+    let policy = json!({ "via": "policy.example", "public_keys": { "ed25519": "A".repeat(43) } });
+    ada.set_state(room, "m.room.policy", policy.clone()).await;
+    scene.carol.sees(room, &ada.set_state(room, "m.room.power_levels", levels).await).await;
+    let (pen, closed) = (scene.dans_pen().await.at_depth(30), json!({ "join_rule": "invite" }));
+    let lost = pen.message("Lost", &scene.open);
+    let parent = if known == Known::Pending { lost.id().as_str() } else { &scene.open };
+    let closing = pen.event("m.room.join_rules", Some(""), closed.clone(), parent);
+    for change in [closing, scene.dans_ban(&scene.bob.id, parent).await] {
+        match known {
+            Known::Pending => scene.dan_pushes(&scene.home, &change).await,
+            _ => scene.attest(&change).await,
+        }
+    }
+    // A moderator's pending event holds up an upgrade until its parent is given up.
+    let (carol, path) = (&scene.carol, format!("/rooms/{room}/upgrade"));
+    let upgrade = async || {
+        let answer = carol.post(&path, json!({ "new_version": "12" })).await;
+        (answer.status != 503).then(|| answer.text("replacement_room"))
+    };
+
+    let new = eventually("it is upgraded", upgrade).await;
+
+    let member = carol.content(&new, &format!("m.room.member/{}", scene.bob.id)).await;
+    assert_eq!(member.body["membership"], "ban");
+    assert_eq!(carol.content(&new, "m.room.join_rules").await.ok(), closed);
+    assert_eq!(carol.content(&new, "m.room.policy").await.ok(), policy);
+}
+
+#[tokio::test]
+async fn an_upgrade_keeps_a_ban_and_a_closing_that_are_attested() {
+    an_upgrade_keeps_out_whom_the_old_room_did(Known::Attested).await;
+}
+
+#[tokio::test]
+async fn an_upgrade_keeps_a_ban_and_a_closing_that_are_pending() {
+    an_upgrade_keeps_out_whom_the_old_room_did(Known::Pending).await;
 }
 
 #[tokio::test]
