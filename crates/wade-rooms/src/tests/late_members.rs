@@ -4,7 +4,7 @@ use ruma::{OwnedEventId, server_name};
 use wade_graph::Listed;
 
 use super::{
-    disclosure::{is_given, is_sent},
+    disclosure::is_sent,
     history_states::visibility,
     latecomers::ADA,
     model::{FOUNDER, Model, member, message, topic},
@@ -79,8 +79,7 @@ fn a_server_that_has_come_and_gone_before_its_key_came_is_sent_what_we_said_duri
     server.fetch_all(&model);
 
     let mut sent = owed(&server);
-    sent.retain(|id| is_given(&server, "far", id));
-    assert!(is_sent(&server, "far", &during)[0]);
+    sent.retain(|id| is_sent(&server, "far", id)[0]);
     assert_eq!(sent, [during]);
 }
 
