@@ -12,6 +12,7 @@ mod sending;
 mod spooled;
 mod supplied_states;
 mod unfinished_edits;
+mod window;
 
 use std::{
     sync::Arc,
@@ -31,6 +32,7 @@ pub use self::{
     joining::JoinAnswer,
     policy::PolicyClient,
     supplied_states::{Comparison, SuppliedState},
+    window::WINDOW,
 };
 use crate::{
     Lag, Result, Status, View,
@@ -58,6 +60,7 @@ pub struct Room {
     senders: Arc<Turns<OwnedUserId>>,
     lag: Lag,
     behind: Arc<behind::Behind>,
+    window: Arc<window::Window>,
     request: behind::Request,
     opened: Arc<Mutex<Option<Instant>>>,
     /// See [`Self::dated`].
@@ -86,6 +89,7 @@ impl Room {
             senders: Turns::new(1).into(),
             lag,
             behind: Arc::default(),
+            window: Arc::default(),
             request: behind::Request::default(),
             opened: Arc::default(),
             date: None,
