@@ -46,6 +46,8 @@ async fn a_message_that_was_shown_ahead_reaches_the_bridge_though_our_users_leav
     for user in [&scene.home.user, &scene.bob] {
         user.leave(&scene.room).await;
     }
+    // So the message is no parent of the new join, nor on its first screen.
+    scene.say_many("Meanwhile", 60).await;
     scene.home.user.join(&scene.room, scene.hub.name()).await;
     scene.let_the_gap_fill();
 
