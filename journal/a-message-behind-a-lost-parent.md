@@ -35,6 +35,9 @@ So any rule does the same in both rooms. It either withholds in the first or lea
 | Have the sender sign the history visibility into each message. | It would work between Wade servers, and never for a plain sender. It is a change of the event format, and costs every event some bytes. |
 | Give a stripped copy. | It gives the parents, and never the content. Synapse would keep it blank even if the parent turned up. |
 
+Where the room has built on such a message, the server that lacks it can also [resolve another state](simulator-sweeps.md#two-seeds-traced). That part can be mended, and is not yet.
+The refusal could carry the stripped copy, whose ID proves its parents, and the asker could pass through it as through an event without a key. It would then neither store nor show it, and would go on seeking the whole one.
+
 ## What the simulator does now
 
 It counts such a seed under a limit of its own, `SettingBehindLostParent`, and checks all else in it. That is a new excuse. It asks what `JoinBehindLostParent` asks: the event is a message,
