@@ -12,13 +12,16 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
-use crate::prompt::{is_prompt, start_task};
+use crate::{
+    Priority,
+    prompt::{is_prompt, start_task},
+};
 
 pub(crate) type Boxed<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 
 static FAILED_SERVICE: SetOnce<&'static str> = SetOnce::const_new();
 
-/// Runs a piece of the caller's work beside it. The work goes on if the caller is dropped.
+/// Runs a piece of the caller's work beside it, with the same [`Priority`]. The work goes on if the caller is dropped.
 pub fn spawn<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
     start_piece(is_prompt(), Box::pin(work))
 }
@@ -32,7 +35,7 @@ pub fn promptly<T: Send + 'static>(
 }
 
 fn start_piece<T: Send + 'static>(is_prompt: bool, work: Boxed<T>) -> JoinHandle<T> {
-    start_task(is_prompt, Box::pin(work.in_current_span()))
+    start_task(is_prompt, Box::pin(Priority::current().pass_on(work).in_current_span()))
 }
 
 /// Starts work that has a life of its own. The metric `wade_tasks` counts such tasks by name.

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use ruma::OwnedServerName;
 use tokio::time;
 use wade_graph::Unverified;
-use wade_keys::{Refused, Route, WayIn, verify::usable};
+use wade_keys::{KeyNeed, Refused, Route, WayIn, verify::usable};
 use wade_limits::{members, strangers};
 use wade_resync::{
     peer_client::PeerClients,
@@ -80,17 +80,43 @@ impl KeyQueue {
         room.note_keyless(changes.map(|it| it.claimed().clone()).collect(), origin.clone()).await
     }
 
+    /// Has the room go on without those of some pulled, `keyless` messages whose key has just been sought in vain.
+    /// If the queue has no room for them they are taken off the list, since the room seeks them itself.
+    pub(super) async fn pass_pulled(
+        &self,
+        room: &Room,
+        keyless: &mut Vec<Unverified>,
+        origin: &OwnedServerName,
+    ) -> Result<()> {
+        let is_passed = |event: &Unverified| {
+            event.claimed().is_plain_message()
+                && KeyNeed::of(event).any(|need| self.peer_clients.keys.is_out_of_reach(&need))
+        };
+        let passed = Vec::from_iter(keyless.extract_if(.., |it| is_passed(it)));
+        if passed.is_empty() {
+            return Ok(());
+        }
+        room.pass_keyless_messages(passed.iter().map(|it| it.claimed().clone()).collect()).await?;
+        let all = passed.iter().chain(&*keyless).map(Unverified::hash);
+        if self.places.lock().has_room_for(room, origin, all) {
+            keyless.extend(passed);
+        }
+        Ok(())
+    }
+
     fn attend(&self, ticket: Ticket) {
         if !self.places.lock().take(self.rooms.get(&ticket.room).as_ref(), &ticket) {
             return;
         }
         let key_queue = self.clone();
         spawn_worker("wait for a key", async move {
-            let mut pause = RETRIES.first;
+            let (mut pause, mut lacking) = (RETRIES.first, Vec::new());
             while ticket.age() < HAS_A_PLACE_FOR {
-                time::sleep(pause).await;
-                if key_queue.retry(&ticket).await == Wait::Over {
-                    break;
+                let arrival = key_queue.peer_clients.keys.until_one_comes(&lacking);
+                time::timeout(pause, arrival).await.ok();
+                match key_queue.retry(&ticket).await {
+                    Wait::GoesOn(needs) => lacking = needs,
+                    Wait::Over => break,
                 }
                 pause = RETRIES.after(pause);
             }
@@ -114,7 +140,7 @@ impl KeyQueue {
     async fn retry(&self, ticket: &Ticket) -> Wait {
         self.dequeue_if_taken(ticket).await.unwrap_or_else(|error| {
             tracing::warn!(event = ?ticket.event, "it goes on waiting for a key: {error}");
-            Wait::GoesOn
+            Wait::GoesOn(Vec::new())
         })
     }
 
@@ -138,6 +164,7 @@ impl KeyQueue {
             return Ok(Wait::Over);
         };
 
+        let lacking = self.peer_clients.keys.lacking_for(&event).collect();
         let way = WayIn::new(Route::KeyQueue, &room, &ticket.origin);
         match self.peer_clients.verifier.verify_one(&way, event).await {
             Ok(copy) => {
@@ -145,7 +172,7 @@ impl KeyQueue {
                     self.peer_clients.source(&room, ticket.origin.clone()).best_copy(copy).await;
                 self.spool.receive(&room, vec![copy], &ticket.origin, None).await?;
             }
-            Err(Refused::KeyUnavailable { .. }) => return Ok(Wait::GoesOn),
+            Err(Refused::KeyUnavailable { .. }) => return Ok(Wait::GoesOn(lacking)),
             Err(_) => room.review_keyless_changes(vec![ticket.event]).await?,
         }
         Ok(Wait::Over)
@@ -154,7 +181,8 @@ impl KeyQueue {
 
 #[derive(PartialEq, Eq)]
 enum Wait {
-    GoesOn,
+    /// The arrival of one of these keys ends the next pause.
+    GoesOn(Vec<KeyNeed>),
     Over,
 }
 
