@@ -46,7 +46,7 @@ use wade_net::Transport;
 use wade_resync::cross_check::digests::Digests;
 use wade_rooms::{OutboxIndex, Rooms, Status};
 use wade_store::{Batch, Store};
-use wade_tasks::{may_give_way, spawn, spawn_prompt_worker, spawn_service};
+use wade_tasks::{may_give_way, promptly, spawn_common, spawn_prompt_worker, spawn_service};
 
 use self::{
     backlogs::Backlogs,
@@ -101,16 +101,14 @@ impl Delivery {
         transport.on_answer(move |peer| report_alive(&signs_of_life, peer));
         let delegates =
             Delegates::new(us.clone(), rosters.clone(), transport.clone(), inputs.clone());
-        spawn_service(
-            "new events to deliver",
-            follow(
-                rooms.clone(),
-                gossip,
-                delegates.clone(),
-                parts.push_to_all_up_to,
-                inputs.clone(),
-            ),
+        let news = follow(
+            rooms.clone(),
+            gossip,
+            delegates.clone(),
+            parts.push_to_all_up_to,
+            inputs.clone(),
         );
+        spawn_service("new events to deliver", async { promptly(news).await });
         spawn_service("new EDUs to deliver", follow_edus(edus.clone(), inputs.clone()));
         let (refusers, refusing) = mpsc::unbounded_channel();
         for peer in store.read(Store::refusing_destinations).await? {
@@ -139,7 +137,7 @@ impl Delivery {
             store,
             transport,
         };
-        spawn_service("delivery", driver.run(incoming));
+        spawn_service("delivery", async { promptly(driver.run(incoming)).await });
         Ok((Self { inputs, backlogs }, DelegateService::new(delegates, inbox)))
     }
 
@@ -255,7 +253,7 @@ impl Driver {
                 self.machine.handle(now, Input::UplinkFull(wait));
                 let (sender, refusers) = (self.sender.clone(), self.refusers.clone());
                 let inputs = self.inputs.clone();
-                spawn(may_give_way(can_wait, async move {
+                spawn_common(may_give_way(can_wait, async move {
                     let outcome = sender.send(&peer, contents, caution).await;
                     if matches!(outcome, Outcome::PutAside) {
                         refusers.send(peer.clone()).ok();
@@ -325,6 +323,6 @@ impl Driver {
 
     fn report(&self, work: impl Future<Output = Input> + Send + 'static) {
         let inputs = self.inputs.clone();
-        spawn(async move { inputs.send(work.await).await.ok() });
+        spawn_common(async move { inputs.send(work.await).await.ok() });
     }
 }

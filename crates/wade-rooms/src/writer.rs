@@ -19,7 +19,7 @@ use ruma::MilliSecondsSinceUnixEpoch;
 use tokio::{sync::watch, time};
 use wade_graph::Identity;
 use wade_store::Batch;
-use wade_tasks::{Priority, blocking, spawn, spawn_worker};
+use wade_tasks::{Priority, blocking, spawn, spawn_prompt_worker};
 
 use self::queue::{Arrivals, Group, Job, Waiting};
 pub(crate) use self::queue::{Queue, Urgency};
@@ -96,7 +96,7 @@ impl Writer {
             faults: engine.base.agenda.faults.clone(),
             queue: Box::new(queue.downgrade()),
         };
-        spawn_worker("room writer", Arc::new(writer).run(engine, arrivals));
+        spawn_prompt_worker("room writer", Arc::new(writer).run(engine, arrivals));
         (queue, watcher)
     }
 

@@ -57,6 +57,7 @@ pub struct Store {
     commits: Arc<Semaphore>,
     reads: Arc<ReadQueue>,
     users_reads: Arc<ReadQueue>,
+    joins_reads: Arc<ReadQueue>,
     has_more_to_reclaim: Arc<AtomicBool>,
 }
 
@@ -89,6 +90,7 @@ impl Store {
             commits: Arc::new(Semaphore::new(COMMITS_AT_ONCE)),
             reads: ReadQueue::new(reads.min(READS_AT_ONCE)),
             users_reads: ReadQueue::new(reads.min(READS_AT_ONCE)),
+            joins_reads: ReadQueue::new(reads.min(READS_AT_ONCE)),
         })
     }
 
@@ -101,7 +103,7 @@ impl Store {
     /// comes in floods reads through such a handle, so that it delays nobody else.
     pub fn with_own_reads(&self, at_once: usize) -> Self {
         let reads = ReadQueue::new(at_once);
-        Self { users_reads: reads.clone(), reads, ..self.clone() }
+        Self { users_reads: reads.clone(), joins_reads: reads.clone(), reads, ..self.clone() }
     }
 
     /// Every batch up to this position is durable and can be read.
@@ -190,14 +192,17 @@ impl Store {
         self.committer.remembered(look)
     }
 
-    /// Runs blocking reads away from the async threads. Our users' have a queue of their own.
+    /// Runs blocking reads away from the async threads. Our users' have a queue of their own, and so have those of joins.
     pub async fn read<T: Send + 'static, E: From<Error> + Send + 'static>(
         &self,
         read: impl FnOnce(&Self) -> Result<T, E> + Send + 'static,
     ) -> Result<T, E> {
         let store = self.clone();
-        let queue =
-            if Priority::current() == Priority::User { &self.users_reads } else { &self.reads };
+        let queue = match Priority::current() {
+            Priority::User => &self.users_reads,
+            Priority::Join => &self.joins_reads,
+            Priority::Common | Priority::Writer => &self.reads,
+        };
         let outcome = queue.run(move || read(&store)).await;
         outcome.unwrap_or_else(|| Err(Error::Failed("a read has panicked".to_owned()).into()))
     }

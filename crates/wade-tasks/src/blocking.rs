@@ -21,8 +21,8 @@ use crate::{Priority, reserve::Reserve, spawn::Unfinished};
 /// How long a kept thread waits for more work.
 const KEPT_FOR: Duration = Duration::from_secs(5);
 
-/// How many of the runtime's threads [`keep_threads`] takes for good: one for users, and one for writers.
-pub const RESERVED_THREADS: usize = 2;
+/// How many of the runtime's threads [`keep_threads`] takes for good: one each for users, joins and writers.
+pub const RESERVED_THREADS: usize = 3;
 
 pub(crate) type Work = Box<dyn FnOnce() + Send>;
 
@@ -77,14 +77,15 @@ pub(crate) fn run_whatever_happens(work: Work) {
 
 struct Pool {
     users: Arc<Reserve>,
+    joins: Arc<Reserve>,
     writers: Arc<Reserve>,
     kept: Arc<Kept>,
 }
 
 impl Pool {
     fn new(runtime: Handle, count: usize) -> Self {
-        let [users, writers] = [(); RESERVED_THREADS].map(|()| Reserve::start(&runtime));
-        Self { users, writers, kept: Kept::new(runtime, count, KEPT_FOR) }
+        let [users, joins, writers] = [(); RESERVED_THREADS].map(|()| Reserve::start(&runtime));
+        Self { users, joins, writers, kept: Kept::new(runtime, count, KEPT_FOR) }
     }
 
     /// Gives back what is to queue for one of tokio's threads.
@@ -92,6 +93,7 @@ impl Pool {
         let rest = match priority {
             Priority::Common => Some(work),
             Priority::User => self.users.take(work),
+            Priority::Join => self.joins.take(work),
             Priority::Writer => self.writers.take(work),
         };
         rest.map_or(Ok(()), |work| self.kept.clone().take(work))
@@ -99,6 +101,7 @@ impl Pool {
 
     fn end(&self) {
         self.users.end();
+        self.joins.end();
         self.writers.end();
         *self.kept.threads.lock() = None;
     }

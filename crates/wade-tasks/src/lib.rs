@@ -30,8 +30,8 @@ pub use self::{
     priority::Priority,
     prompt::{is_prompt, start_prompt_thread},
     spawn::{
-        Unfinished, failed_service, joined, promptly, spawn, spawn_prompt_worker, spawn_service,
-        spawn_worker,
+        Unfinished, failed_service, joined, promptly, spawn, spawn_common, spawn_prompt_worker,
+        spawn_service, spawn_worker,
     },
     turns::Turns,
 };

@@ -1,6 +1,6 @@
 //! Whom a piece of work is for, so that our users wait for no peer's (journal/users-go-first.md).
 
-use crate::spawn::Boxed;
+use crate::{is_prompt, spawn::Boxed};
 
 tokio::task_local! {
     static CURRENT: Priority;
@@ -13,14 +13,17 @@ pub enum Priority {
     Common,
     /// Our users' requests.
     User,
-    /// Rooms' writers and commits, for which both of the others wait.
+    /// What else runs on the [prompt thread](crate::start_prompt_thread): other servers' joins, and delegations.
+    Join,
+    /// Rooms' writers and commits, for which all of the others wait.
     Writer,
 }
 
 impl Priority {
     /// That of the present task.
     pub fn current() -> Self {
-        CURRENT.try_with(|priority| *priority).unwrap_or(Self::Common)
+        let usual = |_| if is_prompt() { Self::Join } else { Self::Common };
+        CURRENT.try_with(|priority| *priority).unwrap_or_else(usual)
     }
 
     /// Runs `work` with this priority, and so all that it [spawns](crate::spawn). A [worker](crate::spawn_worker) that it

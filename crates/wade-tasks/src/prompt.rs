@@ -86,22 +86,23 @@ mod tests {
     use tokio::time;
 
     use super::*;
-    use crate::{joined, promptly, spawn, spawn_worker};
+    use crate::{Priority, joined, promptly, spawn, spawn_worker};
 
     #[test]
     fn a_prompt_task_and_its_pieces_run_while_the_async_threads_are_taken_and_its_workers_stay_on_those()
      {
         let home = runtime::Builder::new_current_thread().enable_time().build().unwrap();
         let (_thread, (tell, told)) = (start_prompt_thread().unwrap(), mpsc::channel());
+        let place = || async { (is_prompt(), Priority::current()) };
         let places = home.block_on(async {
             let work = promptly(async move {
-                tell.send(joined(spawn(async { is_prompt() })).await).unwrap();
+                tell.send(joined(spawn(place())).await).unwrap();
                 time::sleep(Duration::from_millis(1)).await;
-                joined(spawn_worker("worker", async { is_prompt() })).await
+                joined(spawn_worker("worker", place())).await
             });
             // This takes the only async thread.
             (told.recv_timeout(Duration::from_mins(1)), work.await)
         });
-        assert_eq!(places, (Ok(true), false));
+        assert_eq!(places, (Ok((true, Priority::Join)), (false, Priority::Common)));
     }
 }

@@ -34,6 +34,14 @@ pub fn promptly<T: Send + 'static>(
     joined(AbortOnDropHandle::new(start_piece(true, Box::pin(work))))
 }
 
+/// For the bulk of a prompt task's work, which runs on the async threads with no priority. It goes on if the caller is dropped.
+pub fn spawn_common<T: Send + 'static>(
+    work: impl Future<Output = T> + Send + 'static,
+) -> JoinHandle<T> {
+    let work: Boxed<T> = Box::pin(work);
+    tokio::spawn(work.in_current_span())
+}
+
 fn start_piece<T: Send + 'static>(is_prompt: bool, work: Boxed<T>) -> JoinHandle<T> {
     start_task(is_prompt, Box::pin(Priority::current().pass_on(work).in_current_span()))
 }
