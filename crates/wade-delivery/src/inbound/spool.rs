@@ -140,8 +140,7 @@ impl Spool {
         let feeder = self.feeder(room);
         if let Some((deadline, shortage)) = deadline.zip(room.shortage())
             && let Some(first) = events.iter().map(|event| place(event)).min()
-            && let is_held = events.len() < FEW
-            && shortage.start.elapsed() > A_MOMENT
+            && let is_held = (events.len() < FEW && shortage.start.elapsed() > A_MOMENT)
             && let at = is_held.then(|| next_tick(shortage.start))
             && self.put_at(at, room, events.clone(), origin).await?
         {

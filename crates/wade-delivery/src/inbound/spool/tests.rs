@@ -159,8 +159,15 @@ async fn a_server_cannot_spool_ahead_of_the_others_faster_than_a_short_room_take
     }
 
     let mut overtaking = Box::pin(scene.push(&chain[50..100], FOR_EVER));
-    time::timeout(Duration::from_millis(500), &mut overtaking).await.unwrap_err();
-    scene.push(&chain[400..450], FOR_EVER).await;
+    let those_at_the_end = async {
+        scene.push(&chain[420..450], FOR_EVER).await;
+        scene.push(&chain[390..420], Duration::ZERO).await;
+    };
+    tokio::select! {
+        biased;
+        () = &mut overtaking => panic!("it was answered during the page"),
+        () = those_at_the_end => {}
+    }
 
     drop(stopped);
     overtaking.await;
