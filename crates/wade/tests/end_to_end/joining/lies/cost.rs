@@ -42,7 +42,7 @@ async fn questions_about_a_ragged_join(hub_hides: Hides) -> usize {
     });
     bob.join(room, hub.name()).await;
     liar.release();
-    witness.release();
+    witness.stop_holding("/send/");
     ada.sees(room, &remark).await;
     let merge = ada.say(room, "All together now").await;
     bob.sees(room, &merge).await;
