@@ -9,6 +9,8 @@ Each was written down before its run. Seed 107001, which brings thirty joins wit
 1. At `3f5e842b`, where does a storm's time go, which hop makes a first message late, and how much of that is the lab's own lag? `storm`, seed 107001, with the delegates' debug log.
 2. Why is `storm-named` three times as late? The same seed, machines and log, with a notary, and a profile of the servers of three machines.
 3. What gives way first in `storm-among-the-slow`, before the window is built? The same machines, and seed 112004.
+4. Do the new pacing, lines of their own for callers, and different lanes for the two residents shorten the tail? `storm` and `storm-named` on seed 107001, with the residents' profiles, and the old build on the same machines. When does the flag end, and which server makes messages 100 s late?
+5. Does the new pacing cost a home line anything? `home-lines` needs more quiet cores than were free, so pairs of those machines play it on both builds.
 
 ## Before: `3f5e842b`
 
