@@ -2,6 +2,7 @@
 
 mod behind;
 mod blocklist;
+mod crossed_settings;
 mod derived;
 mod disputes;
 mod joining;
@@ -10,6 +11,8 @@ mod receiving;
 mod sending;
 mod spooled;
 mod supplied_states;
+mod unfinished_edits;
+mod window;
 
 use std::{
     sync::Arc,
@@ -20,7 +23,6 @@ use parking_lot::Mutex;
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedUserId, RoomId};
 use tokio::sync::watch;
 use wade_graph::{FullState, RoomVersion};
-use wade_limits::{Claims, users};
 use wade_store::{StreamPosition, rooms::RoomNumber};
 use wade_tasks::Turns;
 
@@ -30,6 +32,7 @@ pub use self::{
     joining::JoinAnswer,
     policy::PolicyClient,
     supplied_states::{Comparison, SuppliedState},
+    window::WINDOW,
 };
 use crate::{
     Lag, Result, Status, View,
@@ -38,6 +41,7 @@ use crate::{
     in_flight::InFlight,
     notifier::Notifier,
     send_gate::SendGate,
+    waiting_sends::WaitingSends,
     writer::{Queue, Writer},
 };
 
@@ -49,13 +53,14 @@ pub struct Room {
     status: watch::Receiver<Status>,
     send_gate: watch::Sender<SendGate>,
     in_flight: Arc<InFlight>,
-    waiting_sends: Claims<OwnedUserId>,
+    waiting_sends: Arc<WaitingSends>,
     policy_client: SharedPolicyClient,
     /// Keeps a user from building an event while their last one waits for the policy server's
     /// signature. Otherwise the second would not descend from the first.
     senders: Arc<Turns<OwnedUserId>>,
     lag: Lag,
     behind: Arc<behind::Behind>,
+    window: Arc<window::Window>,
     request: behind::Request,
     opened: Arc<Mutex<Option<Instant>>>,
     /// See [`Self::dated`].
@@ -78,12 +83,13 @@ impl Room {
             writer,
             status,
             in_flight: Arc::default(),
-            waiting_sends: Claims::new(users::WAITING_SENDS),
+            waiting_sends: Arc::default(),
             send_gate: watch::Sender::default(),
             policy_client,
             senders: Turns::new(1).into(),
             lag,
             behind: Arc::default(),
+            window: Arc::default(),
             request: behind::Request::default(),
             opened: Arc::default(),
             date: None,

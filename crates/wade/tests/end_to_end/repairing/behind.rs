@@ -109,6 +109,20 @@ async fn an_edit_of_the_evenings_levels_is_refused_however_often_it_is_repeated(
 }
 
 #[tokio::test]
+async fn an_edit_of_the_evenings_levels_is_refused_though_it_is_repeated_after_a_restart() {
+    let mut scene = Scene::new(0).await;
+    scene.bea_is_promoted_at_night().await;
+    let stale = scene.levels_with(&scene.home.user, "cy").await;
+    scene.put(LEVELS, stale.clone()).await.refused(503, CATCHING_UP);
+
+    scene.let_the_gap_fill();
+    until_unflagged(&scene.home.user, &scene.room).await;
+    scene.home.server.crash_and_restart().await;
+
+    scene.put(LEVELS, stale).await.refused(409, "M_UNKNOWN");
+}
+
+#[tokio::test]
 async fn a_change_of_a_slot_that_the_night_left_alone_is_signed_when_the_gap_is_full() {
     let mut scene = Scene::new(100).await;
     scene.bea_is_promoted_at_night().await;
@@ -163,6 +177,51 @@ async fn behind_a_backlog_nothing_is_granted_and_a_raid_can_still_be_stopped() {
     admin.post(&format!("/rooms/{room}/leave"), json!({})).await.ok();
 }
 
+/// If the night has also changed the levels, its settings win in resolution. Otherwise the morning's do.
+async fn stricter_settings_cross(changes_the_levels: bool, restarts: bool) {
+    const ACL: &str = "m.room.server_acl";
+    const HISTORY: &str = "m.room.history_visibility";
+    let mut scene = Scene::new(0).await;
+    let acl = |denied: &[&str]| json!({ "allow": ["*"], "deny": denied });
+    scene.put(ACL, acl(&["pardoned.example"])).await.ok();
+    scene.night_falls().await;
+    let (ada, room) = (&scene.hub.user, scene.room.clone());
+    if changes_the_levels {
+        ada.set_state(&room, LEVELS, scene.levels_with(ada, "bea").await).await;
+    }
+    ada.set_state(&room, ACL, acl(&["night.example"])).await;
+    ada.set_state(&room, HISTORY, json!({ "history_visibility": "joined" })).await;
+    scene.morning().await;
+    scene.put(ACL, acl(&["pardoned.example", "morning.example"])).await.ok();
+    scene.put(HISTORY, json!({ "history_visibility": "invited" })).await.ok();
+    if restarts {
+        scene.home.server.crash_and_restart().await;
+    }
+
+    scene.let_the_gap_fill();
+
+    for user in [&scene.home.user, &scene.hub.user] {
+        let has_both = async || {
+            let (now, history) =
+                tokio::join!(user.content(&room, ACL), user.content(&room, HISTORY));
+            let is_closed = history.body["history_visibility"] == "joined";
+            (is_closed && now.body == acl(&["night.example", "morning.example"])).then_some(())
+        };
+        eventually("the room has what both have closed", has_both).await;
+    }
+}
+
+#[tokio::test]
+async fn a_stricter_setting_behind_a_backlog_keeps_what_the_night_has_closed_even_across_a_restart()
+{
+    stricter_settings_cross(false, true).await;
+}
+
+#[tokio::test]
+async fn a_stricter_setting_behind_a_backlog_counts_though_the_nights_wins_in_resolution() {
+    stricter_settings_cross(true, false).await;
+}
+
 #[tokio::test]
 async fn a_ban_behind_a_backlog_counts_though_it_seems_to_repeat_one_that_the_night_has_lifted() {
     let mut scene = Scene::new(0).await;
@@ -193,6 +252,34 @@ async fn an_upgrade_is_refused_if_the_night_has_replaced_the_room() {
     until_unflagged(&scene.home.user, &scene.room).await;
 
     scene.home.user.post(&path, body).await.refused(409, "M_UNKNOWN");
+}
+
+#[tokio::test]
+async fn an_upgrade_waits_for_a_members_backlog_while_no_witness_is_in_reach() {
+    let mut scene = Scene::new(0).await;
+    let (far, room) = (Member::new(&scene.world, Speaks::Wade).await, scene.room.clone());
+    far.user.join(&room, scene.hub.name()).await;
+    until_unflagged(&far.user, &room).await;
+    scene.night_falls().await;
+    scene.hub.gate.release();
+    scene.hub.user.act(&room, "ban", &scene.bob).await.ok();
+    far.gets(&room, &scene.hub.user.say(&room, "Good night").await).await;
+    scene.hub.server.kill();
+    FILLING.iter().chain(&[".relay/"]).for_each(|request| far.gate.hold(request));
+    scene.home.server.start().await;
+    let (admin, path) = (&scene.home.user, format!("/rooms/{room}/upgrade"));
+    let upgrade = || admin.post(&path, json!({ "new_version": "12" }));
+
+    eventually("it says that it is behind", async || is_interim(admin, &room).await.then_some(()))
+        .await;
+    upgrade().await.refused(503, CATCHING_UP);
+
+    far.gate.release();
+    scene.home.gate.release();
+    until_unflagged(admin, &room).await;
+    let new = upgrade().await.text("replacement_room");
+    let member = admin.content(&new, &format!("m.room.member/{}", scene.bob.id)).await;
+    assert_eq!(member.text("membership"), "ban");
 }
 
 #[tokio::test]
@@ -308,6 +395,31 @@ async fn what_a_witness_has_signed_holds_up_changes_and_what_a_mere_member_has_s
 
     push(&witness, &home.server, &[pdu(&parent)]).await.ok();
     eventually("it is signed", async || (topic("Drills").await.status == 200).then_some(())).await;
+}
+
+/// A silent author alone would be awaited for a minute, which is longer than a change waits.
+#[tokio::test]
+async fn a_members_invented_parent_holds_up_no_change_though_a_witness_builds_on_its_child() {
+    let scene = Scene::new(55).await;
+    let Scene { world, hub, home, room, .. } = &scene;
+    let mal = Member::new(world, Speaks::Wade).await;
+    mal.user.join(room, hub.name()).await;
+    let last = mal.user.say(room, "Hello").await;
+    home.gets(room, &last).await;
+    mal.gate.shut_out(home.name());
+    let (mals_key, hubs_key) = (mal.server.identity(), hub.server.identity());
+    let pen = Pen::forging(&mals_key, &mal.user.id, &hub.user, room).await.at_depth(30);
+    let invented = pen.message("Invented", &last);
+    let parents = [&last, invented.id().as_str()];
+    let child = pen.merge("m.room.message", None, json!({ "body": "Hello again" }), &parents);
+    push(&Puppet::in_place_of(world, &mal.server), &hub.server, &[pdu(&child)]).await.ok();
+    let hubs_pen = Pen::forging(&hubs_key, &hub.user.id, &hub.user, room).await.at_depth(31);
+    let built = hubs_pen.message("Quite", child.id().as_str());
+    push(&Puppet::in_place_of(world, &hub.server), &home.server, &[pdu(&child), pdu(&built)])
+        .await
+        .ok();
+
+    scene.put("m.room.topic", json!({ "topic": "Lathes" })).await.ok();
 }
 
 #[tokio::test]
