@@ -11,6 +11,7 @@ Each was written down before its run. Seed 107001, which brings thirty joins wit
 3. What gives way first in `storm-among-the-slow`, before the window is built? The same machines, and seed 112004.
 4. Do the new pacing, lines of their own for callers, and different lanes for the two residents shorten the tail? `storm` and `storm-named` on seed 107001, with the residents' profiles, and the old build on the same machines. When does the flag end, and which server makes messages 100 s late?
 5. Does the new pacing cost a home line anything? `home-lines` needs more quiet cores than were free, so pairs of those machines play it on both builds.
+6. What do the window, witnesses side by side and a thread for joins gain? And then the users' own thread, with live events before the resync? The same machines and seeds, for all three storms.
 
 ## Before: `3f5e842b`
 
