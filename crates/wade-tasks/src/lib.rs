@@ -8,6 +8,8 @@
 //! | [`spawn_worker`] | as long as a room, a peer or a job needs it | its own name | that is logged and counted |
 //! | [`spawn_service`] | as long as the server | its own name | [the server stops](failed_service) |
 //!
+//! Those on the way of a join run [`promptly`], on a thread of their own.
+//!
 //! A task is stopped by being dropped: with its owner's `JoinSet` or `AbortOnDropHandle`, or with
 //! the runtime. None needs notice, since the server must survive a crash at any moment anyway.
 //! This crate never knows what a task does.
