@@ -94,6 +94,15 @@ Whatever delay is beyond that is *noise*, and twice the noise is not held agains
 | The queue of a home line, when two of the four probed peers take 9 s | 38 s | 0.11 s |
 | 256 callers at the lowest pace | 2.0 s | 1.0 s |
 
+`home-lines` at full size, on two quiet machines for each run, with seeds 112011 to 112015:
+
+| seconds | heard | full state |
+|---|---|---|
+| before | 8.5, 9.2, 3.3, 4.2, 3.3 | 103, 76, 58, 83, 97 |
+| after | 3.7, 4.1, 3.1, 3.7, 4.2 | 74, 81, 107, 137, 156 |
+
+In a smaller form the resident sent 2.1 MB/s either way, so the link is only divided otherwise. The last two runs are at the fifth that whole states were sure of, which is 140 s for their 62 MB. So they are now sure of three tenths.
+
 | what failed, in the models | |
 |---|---|
 | Forgetting a cut at the first round that was within the noise | The experiment had not happened yet. The burst got 4.7 MB/s among unevenly slow peers. |

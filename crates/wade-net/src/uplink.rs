@@ -23,7 +23,7 @@ const BYTES_PER_SECOND: u32 = 16_000_000;
 const MOST_FOR_STATES: f64 = 0.9;
 const PUSHES_WAIT_FOR: Duration = Duration::from_millis(200);
 /// The parts of the link that each keeps, however much else there is to send.
-const LEAST_FOR_STATES: f64 = 0.2;
+const LEAST_FOR_STATES: f64 = 0.3;
 const LEAST_FOR_PUSHES: f64 = 0.25;
 
 /// Beyond that, other traffic puts what is paced off by no more than this.
