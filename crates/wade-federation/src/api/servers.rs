@@ -15,11 +15,11 @@ pub(crate) async fn servers(
 ) -> wade_http::Result<Response> {
     await_join_of(&rooms, &room_id, &origin).await;
     let list = |view: &View, _: &_| {
-        let status = view.status();
-        if status.state.is_partial() {
+        if view.status().state.is_partial() {
             return Err(Error::PartialState.into());
         }
-        Ok(Response { servers: status.destinations.servers().take(MAX_SERVERS).cloned().collect() })
+        let servers = view.listed_servers()?.into_iter().take(MAX_SERVERS).cloned().collect();
+        Ok(Response { servers })
     };
     Ok(read_as_member(&rooms, &room_id, &origin, list).await?)
 }

@@ -112,8 +112,8 @@ impl Welcome {
         let joiner = self.join.sender().server_name();
         let was_in =
             self.before.state().tally(self.access.view(), Prefix::server(joiner))?.joined > 0;
-        let others =
-            self.access.view().status().destinations.servers().filter(|&s| was_in || s != joiner);
+        let others = self.access.view().listed_servers()?.into_iter();
+        let others = others.filter(|&it| was_in || it != joiner);
         Ok(others.chain([&self.access.view().status().us]).collect())
     }
 

@@ -111,6 +111,18 @@ impl View {
         self.gate().restricts_server(server)
     }
 
+    /// The other servers in the room, for a newcomer that will send to them on our word. It could not know of a
+    /// removal that we cannot count, and a server that is wrongly left out is added at its full state.
+    pub fn listed_servers(&self) -> Result<Vec<&OwnedServerName>> {
+        let (status, mut listed) = (&self.status, Vec::new());
+        for server in status.destinations.servers().filter(|it| !status.holds_server(it)) {
+            if !status.attested.has_a_removal_on(server) || !self.restricts_server(server)? {
+                listed.push(server);
+            }
+        }
+        Ok(listed)
+    }
+
     /// Whether we stored `event` while the removal or the denial of `server` was pending.
     ///
     /// If that has come to count, the other servers' events follow their own states again: they may be its ancestors,

@@ -307,6 +307,33 @@ async fn no_route_serves_a_server_whose_ban_is_pending() {
 }
 
 #[tokio::test]
+async fn a_newcomer_is_not_told_to_send_to_a_server_whose_ban_its_resident_cannot_count() {
+    for known in [Known::Pending, Known::Attested] {
+        let scene = Scene::new(known).await;
+        let Scene { room, eve, home, hub, world, open, .. } = &scene;
+        let lost = scene.dans_pen().await.message("Lost", open);
+        let banned = eve.user();
+        match known {
+            Known::Pending => {
+                let ban = scene.dans_ban(banned.as_str(), lost.id().as_str()).await;
+                scene.dan_pushes(home, &ban).await;
+            }
+            _ => scene.attest(&scene.dans_ban(banned.as_str(), open).await).await,
+        }
+        let newcomer = Puppet::new(world).await;
+
+        let welcome = newcomer.join(room, home.name()).await;
+        let request = wade_protocol::servers::Request::new(room.parse().unwrap());
+        let second = newcomer.ask(home.name(), request).await.ok();
+
+        for list in [&welcome["servers_in_room"], &second["servers"]] {
+            let has = |name: &str| list.as_array().unwrap().contains(&name.into());
+            assert!(has(hub.name()) && !has(eve.name()), "{list}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_server_is_pushed_what_a_false_ban_has_kept_back() {
     let mut scene = Scene::new(Known::Pending).await;
     let (dan, content) = (&scene.dan.id, json!({ "membership": "leave" }));
