@@ -98,6 +98,8 @@ pub(crate) struct Remover {
     pub(crate) is_ban: bool,
     /// Its auth events.
     pub(crate) cited: Arc<[EventHash]>,
+    /// If it is stored, so are they.
+    pub(crate) index: Option<EventIndex>,
 }
 
 impl Restriction {
@@ -150,12 +152,18 @@ impl Unsettled {
         self.0.contains_key(&restriction)
     }
 
-    pub(crate) fn insert(&mut self, restriction: Restriction, event: &Pdu) {
+    pub(crate) fn insert(
+        &mut self,
+        restriction: Restriction,
+        event: &Pdu,
+        index: Option<EventIndex>,
+    ) {
         let kept = match restriction.target {
             Target::User(..) => Kept::Removal(Remover {
                 sender: event.sender().to_owned(),
                 target: event.target().filter(|&it| it != event.sender()).map(Into::into),
                 depth: event.depth(),
+                index,
                 is_ban: event.membership() == Some(Membership::Ban),
                 cited: event.auth_events().iter().filter_map(|id| EventHash::of(id)).collect(),
             }),

@@ -130,9 +130,31 @@ impl<'a, G: Graph> Gate<'a, G> {
 
     /// Whether `remover` could put `target` out.
     fn has_the_power(&self, remover: &Remover, target: &UserId) -> Result<bool, G::Error> {
-        Ok(*remover.sender == *target
-            || self.levels()?.may_remove(self.version, &remover.sender, target)
-                && !self.is_out(&remover.sender)?)
+        if *remover.sender == *target {
+            return Ok(true);
+        }
+        let may_remove =
+            |levels: &AuthEvents| levels.may_remove(self.version, &remover.sender, target);
+        Ok((may_remove(&self.levels()?)
+            || self.later_levels_cited_by(remover)?.is_some_and(|it| may_remove(&it)))
+            && !self.is_out(&remover.sender)?)
+    }
+
+    /// The auth events of a removal, if its power levels are deeper than ours and our state allows them. They may be
+    /// its sender's promotion, which waits too.
+    fn later_levels_cited_by(&self, remover: &Remover) -> Result<Option<AuthEvents>, G::Error> {
+        let (Some(removal), slot) = (remover.index, Slot::of(StateEventType::RoomPowerLevels))
+        else {
+            return Ok(None);
+        };
+        let cited = AuthEvents::load(self.graph, &self.graph.event(removal)?.auth)?;
+        let ours = self.confirmed.event(self.graph, slot)?;
+        let is_later =
+            |it: &&Arc<Event>| ours.as_ref().is_none_or(|ours| ours.depth() < it.depth());
+        let Some(levels) = cited.in_slot(slot).filter(is_later) else { return Ok(None) };
+        let Ok(slots) = levels.auth_slots(self.version) else { return Ok(None) };
+        let is_allowed = self.confirmed_in(slots)?.check(self.version, levels).is_ok();
+        Ok(is_allowed.then_some(cited))
     }
 
     fn may_have_ended(&self, member: Entry, exits: Exits) -> Result<bool, G::Error> {
@@ -234,7 +256,12 @@ impl<'a, G: Graph> Gate<'a, G> {
     }
 
     fn levels(&self) -> Result<AuthEvents, G::Error> {
-        let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
+        self.confirmed_in(
+            [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of),
+        )
+    }
+
+    fn confirmed_in(&self, slots: impl IntoIterator<Item = Slot>) -> Result<AuthEvents, G::Error> {
         slots
             .into_iter()
             .filter_map(|it| self.confirmed.event(self.graph, it).transpose())

@@ -44,7 +44,7 @@ impl Judge<'_> {
         };
         match (is_listed, may_count) {
             (false, true) => {
-                self.base.evidence.restrictions.list.waiting.insert(restriction, event)
+                self.base.evidence.restrictions.list.waiting.insert(restriction, event, index)
             }
             (true, false) => self.base.evidence.restrictions.list.waiting.remove(restriction),
             _ => {}
@@ -75,7 +75,7 @@ impl Judge<'_> {
         if verdict == Verdict::Rejected || !self.present.current.is_interim() {
             held.list.waiting.remove(restriction);
         } else {
-            held.list.waiting.insert(restriction, event);
+            held.list.waiting.insert(restriction, event, Some(event.index));
         }
         if verdict == Verdict::Accepted {
             held.note_stored(event);

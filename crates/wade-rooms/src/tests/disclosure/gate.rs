@@ -40,6 +40,21 @@ fn a_moderators_rejected_kick_holds_its_target_until_full_state_even_after_a_res
 }
 
 #[test]
+fn a_pending_ban_holds_its_target_though_its_senders_promotion_is_pending_too() {
+    const EVE: &str = "@eve:far";
+    let (mut server, mut model, _) = under_full_state();
+    let join = model.add(member(EVE, EVE, "join"));
+    server.push(&model, &join);
+    model.add(message(FOUNDER, "Lost"));
+    let promotion = model.add(model.levels(FOUNDER, json!({EVE: 50})));
+    let ban = model.add(member(EVE, ADA, "ban"));
+
+    [&promotion, &ban].into_iter().for_each(|id| server.push(&model, id));
+
+    assert!(is_held(&server));
+}
+
+#[test]
 fn a_witness_reports_no_removal_for_a_message_that_has_crossed_a_join() {
     let (mut server, mut model, _) = under_full_state();
     let known = [model.add(member("@eve:far", "@eve:far", "join"))];

@@ -3,4 +3,5 @@
 
 mod costs;
 mod leaks;
+mod unseen_removals;
 mod waits;

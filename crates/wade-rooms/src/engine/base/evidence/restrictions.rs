@@ -51,7 +51,7 @@ impl HeldRestrictions {
         list.stricter_settings.extend(stricter_settings.iter().copied());
         for &index in rejected {
             let event = cache.event(index)?;
-            Restriction::of(&event).inspect(|&it| list.rejected.insert(it, &event));
+            Restriction::of(&event).inspect(|&it| list.rejected.insert(it, &event, Some(index)));
         }
         let reported = Saved::load(cache, "reported removals")?;
         let mut held =
@@ -134,7 +134,7 @@ impl HeldRestrictions {
         if let Some(new) = Restriction::of(event).filter(|&it| !self.list.rejected.contains(it)) {
             let Record::V1 { rejected, .. } = &mut *self.saved;
             rejected.push(event.index);
-            self.list.rejected.insert(new, event);
+            self.list.rejected.insert(new, event, Some(event.index));
         }
     }
 
