@@ -27,7 +27,8 @@ So it is empty during the hold, and afterwards it begins where the client really
 
 The safe question has the plain name. `View::is_joined` and `UserRoom::joined` now ask the gate, and so does the one function through which the engine signs.
 The few callers that keep books use `is_listed_as_joined`. The store's records of membership can still be read outside the room engine, since clients are told their membership from them.
-What keeps a new route from trusting one is the tests that walk all routes, under an attested, a pending and a reported ban.
+Some fifty files do, most of them to keep books of joins and leaves, so no type can forbid it. A tidy test lists each with its reason, and fails for a new one.
+And the tests that walk all routes run under an attested, a pending and a reported ban, and behind a backlog.
 
 Anybody can send a ban that cites old power levels and an invented parent, and it then waits for ever. So a pending or rejected restriction holds only if the confirmed state gives its sender the power.
 The older tests of a single message without a state still count every such ban. They withhold little, and also cover a moderator whose promotion we lack.

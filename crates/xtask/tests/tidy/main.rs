@@ -1,6 +1,7 @@
 //! Checks on the repository itself: its layering, its dependencies' licences, and that
 //! its documents point at things that exist.
 
+mod bare_memberships;
 mod cited_tests;
 mod engine_shape;
 mod import_cycles;

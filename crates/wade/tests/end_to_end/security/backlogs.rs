@@ -7,9 +7,13 @@ use serde_json::json;
 
 use super::{
     credentials::Route,
+    restrictions::ask_every_route,
     standing::{call, needs_a_user},
 };
-use crate::{harness::Server, repairing::behind::Scene};
+use crate::{
+    harness::{Dialler, Puppet, Server},
+    repairing::behind::Scene,
+};
 
 const ONLY_TAKE_AWAY: [&str; 2] = ["/leave", "/ban"];
 
@@ -46,4 +50,40 @@ async fn behind_a_backlog_no_route_changes_the_state_but_to_put_somebody_out() {
 
     assert_eq!(admin.state(room).await, before);
     assert!(statuses.iter().filter(|&&it| it == 503).count() >= 8, "{statuses:?}");
+}
+
+/// The evening's state would let the peer's user in, by a room from which the night has banned them.
+#[tokio::test]
+async fn behind_a_backlog_no_route_lets_another_server_in_or_tells_it_anything() {
+    let mut scene = Scene::new(0).await;
+    let (routes, peer) =
+        (Route::all_of(&mut Server::new(&scene.world)).await, Puppet::new(&scene.world).await);
+    let (space, admin) = (scene.room.clone(), &scene.home.user);
+    peer.join(&space, scene.hub.name()).await;
+    let allow = json!([{ "type": "m.room_membership", "room_id": space }]);
+    let rules = json!({ "join_rule": "restricted", "allow": allow });
+    let rules = json!([{ "type": "m.room.join_rules", "content": rules }]);
+    let room = admin.create_room(json!({ "room_version": "12", "initial_state": rules })).await;
+    let events = [admin.say(&room, "zqsecret").await];
+    admin.sees(&space, &scene.hub.user.say(&space, "Welcome").await).await;
+    peer.make_join(&room, scene.home.name()).await.ok();
+    scene.night_falls().await;
+    scene
+        .hub
+        .user
+        .post(&format!("/rooms/{space}/ban"), json!({ "user_id": peer.user() }))
+        .await
+        .ok();
+    scene.morning().await;
+    let (admin, home) = (&scene.home.user, &scene.home.server);
+    let before = (admin.state(&space).await, admin.state(&room).await);
+
+    let asker = (&peer, &Dialler::new(&scene.world, home), home);
+    let answers = ask_every_route(&routes, asker, &room, &events).await;
+    ask_every_route(&routes, asker, &space, &events).await;
+
+    let gives = |answer: &str| ["zqsecret", "join_authorised"].iter().any(|it| answer.contains(it));
+    assert_eq!(answers.iter().find(|(_, answer)| gives(answer)), None);
+    assert!(answers.iter().any(|(route, _)| route.contains("/make_join/")));
+    assert_eq!((admin.state(&space).await, admin.state(&room).await), before);
 }

@@ -250,6 +250,35 @@ async fn no_route_serves_a_user_whose_ban_is_reported() {
     a_banned_user_reads_nothing_and_does_nothing(Known::Reported).await;
 }
 
+/// Has `peer` ask every route about each of `events`, which are in order. Gives each route's name with its whole answer.
+pub(super) async fn ask_every_route(
+    routes: &[Route],
+    (peer, dialler, server): (&Puppet, &Dialler, &Server),
+    room: &str,
+    events: &[String],
+) -> Vec<(String, String)> {
+    let body = json!({
+        "earliest_events": [], "latest_events": [events.last()], "limit": 50, "known": [events[0]], "heads": [],
+        "horizon": wade_rooms::JoinBoundary::default(), "events": events,
+    });
+    let mut answers = Vec::new();
+    for route in routes.iter().filter(|it| it.is_for_servers() && !it.is_in(PUBLIC)) {
+        for event in events.iter().filter(|_| !route.path.contains(".relay/")) {
+            let target = route.target(room, peer.user().as_str(), event);
+            let target = format!("{target}?event_id={event}&v={event}&limit=50&ver=12");
+            let body = Some(&body).filter(|_| route.method != "GET");
+            let header = x_matrix(&peer.identity, server.name(), &route.method, &target, body);
+            let (mut wire, headers) =
+                (dialler.dial(0).await.unwrap(), format!("{header}\r\nConnection: close"));
+            let body = body.map(Value::to_string).unwrap_or_default();
+            wire.request(&route.method, &target, &headers, &body).await;
+            answers
+                .push((route.name().replace("/_matrix/federation", ""), wire.read_to_end().await));
+        }
+    }
+    answers
+}
+
 /// Gives the routes that tell Eve's server the secret, once it is known to get no EDU of the room.
 async fn routes_that_tell_a_banned_server(known: Known) -> BTreeSet<String> {
     let mut scene = Scene::new(known).await;
@@ -258,34 +287,12 @@ async fn routes_that_tell_a_banned_server(known: Known) -> BTreeSet<String> {
     let Scene { routes, room, carol, eve, home, world, .. } = &scene;
 
     let last = carol.say(room, "That is all").await;
-    let (dialler, mut found, mut is_read) = (Dialler::new(world, home), BTreeSet::new(), false);
-    let body = json!({
-        "earliest_events": [], "latest_events": [last], "limit": 50, "known": [events[0]], "heads": [],
-        "horizon": wade_rooms::JoinBoundary::default(), "events": events,
-    });
-    for route in routes.iter().filter(|it| it.is_for_servers() && !it.is_in(PUBLIC)) {
-        for event in events.iter().chain([&last]).filter(|_| !route.path.contains(".relay/")) {
-            let target = route.target(room, eve.user().as_str(), event);
-            let target = format!("{target}?event_id={event}&v={event}&limit=50");
-            let body = Some(&body).filter(|_| route.method != "GET");
-            let header = x_matrix(&eve.identity, home.name(), &route.method, &target, body);
-            let (mut wire, headers) =
-                (dialler.dial(0).await.unwrap(), format!("{header}\r\nConnection: close"));
-            wire.request(
-                &route.method,
-                &target,
-                &headers,
-                &body.map(Value::to_string).unwrap_or_default(),
-            )
-            .await;
-            let answer = wire.read_to_end().await;
-            is_read |= answer.contains("zqopen");
-            found.extend(
-                answer.contains(SECRET).then(|| route.name().replace("/_matrix/federation", "")),
-            );
-        }
-    }
-    assert!(is_read);
+    let all = [&events[..], &[last]].concat();
+    let answers =
+        ask_every_route(routes, (eve, &Dialler::new(world, home), home), room, &all).await;
+    let telling = answers.iter().filter(|(_, answer)| answer.contains(SECRET));
+    let found = telling.map(|(route, _)| route.clone()).collect();
+    assert!(answers.iter().any(|(_, answer)| answer.contains("zqopen")));
 
     // A server's EDUs are sent in order.
     let other = carol.create_public_room().await;
