@@ -3,5 +3,6 @@
 
 mod costs;
 mod leaks;
+mod losses;
 mod unseen_removals;
 mod waits;
