@@ -24,5 +24,5 @@ A receipt is owed to a held server too, and the task that sends missed receipts 
 `a_server_never_gets_what_our_user_says_while_its_ban_or_its_denial_is_pending` and `a_server_gets_all_that_was_kept_back_once_its_bans_sender_has_lost_the_power`.
 
 **The cost.** It is counted, and not timed. Without a pending kick, ban or ACL, a push looks into one empty map. With one, a commit asks the gate about the servers whose members or removals it has changed,
-and about all that are named if it has changed a setting or a moderator. While any server is held, a coordinator waits for its writer before it shares out a newcomer's message.
+and about all that are named if it has changed a setting or a moderator.
 A ban that waits for a lost parent keeps its server from the room for good, as it does our own user, until a moderator unbans them or the sender loses the power.

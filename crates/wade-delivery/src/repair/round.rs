@@ -386,7 +386,7 @@ impl Round {
         // What is withheld until the witnesses are heard must be looked at again.
         let withholds = |view: &View| -> Result<_> {
             Ok(view.status().awaits_witnesses
-                || view.status().attested.closes_anything()
+                || view.status().withholds_from_a_server()
                 || view.has_unsettled_guess()?)
         };
         let (mut outcome, mut has_taken_all) = (Outcome::Level, !self.room.read(withholds).await?);

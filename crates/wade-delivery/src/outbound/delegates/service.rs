@@ -211,8 +211,9 @@ impl DelegateService {
         let pdus = payload.iter().map(|(_, json)| json.clone()).collect();
         let events = self.inbox.verify_at_once(Route::Delegation, room, pdus, origin).await?;
         let read = move |view: &View| -> wade_rooms::Result<_> {
-            let Status { destinations, acl, .. } = view.status();
-            let members = || destinations.servers().filter(|it| acl.allows(it)).cloned().collect();
+            let status @ Status { destinations, acl, .. } = view.status();
+            let may_read = |it: &&OwnedServerName| acl.allows(it) && !status.holds_server(it);
+            let members = || destinations.servers().filter(may_read).cloned().collect();
             Ok(view.will_give_to_every_member(&events)?.then(members))
         };
         room.read(read).await.ok()?

@@ -8,7 +8,8 @@ use wade_graph::{AuthEvents, Body, RoomState, Slot, State, Verified};
 use crate::{Result, View, our_join::known_state_after};
 
 impl View {
-    /// Whether the room will accept `messages`, and give each whole to every member. They are one user's,
+    /// Whether the room will accept `messages`, and give each whole to every member that is not [held](crate::Status::holds_server).
+    /// They are one user's,
     /// with parents first. If this is false, only taking them in can tell.
     ///
     /// The room must be open, and must have counted all that they build on. So they follow no removal and
@@ -19,7 +20,6 @@ impl View {
             return Ok(false);
         };
         if status.may_give_more()
-            || status.withholds_from_a_server()
             || status.awaits_witnesses
             || status.has_policy
             || self.cache.caches.erased_users.read().contains(first.sender())
