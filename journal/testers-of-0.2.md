@@ -40,3 +40,16 @@ These come from reading the fixes:
 - One dead member and one lost event in an absence may keep older history closed for good.
 - `is_out_across_a_gap` may sign a leave for a user whose kick was overturned.
 - `lost_link` picks either name if one person is linked to two that were lost.
+
+## Leads for leaks, from the review before
+
+| lead | outcome |
+|---|---|
+| An upgrade copies a stripped ACL as none, and leaves out the policy. | [Real, and mended](bugs/an-upgrade-dropped-what-did-not-count-yet.md). It also dropped the bans that did not count yet. |
+| A user with an attested ban can upgrade the room. | Not so: `no_route_serves_a_user_whose_ban_is_attested` walks that route. |
+| A purge leaves state keys in the ledger. | Real, and a known issue. To drop those entries would make the ledger look incomplete beside every older backup. |
+| `prev_content` shows what an absence withholds. | [Mended earlier](bugs/replaced-state-was-shown-across-an-absence.md). |
+| A later restore undoes `--undo-removals`. | [Mended earlier](bugs/a-restoring-command-used-up-its-choices.md). |
+| A restore makes the first admin's token valid again. | By reading, the ledger redoes its use. Without the ledger it takes a copy from before the first admin, which needs the token again. |
+| The holes beside an attested ban stand beside a disputed or a rejected one too. | By reading, all kinds make the same hold. Only unit tests have those two. |
+| A reader's rights are stale after a wait. Content recovery fetches text that was redacted in its giver's absence. | Not traced. |

@@ -11,6 +11,7 @@ If no other server has a moderator they do not count, since the night can then h
 
 To believe a member once it has given us a witness's event would also cover a partition. But in a busy room a member can always be the first to bring one, and could then hold up every change.
 
-**The test.** `an_upgrade_waits_for_a_members_backlog_while_no_witness_is_in_reach`.
+**The tests.** `an_upgrade_waits_for_a_members_backlog_while_no_witness_is_in_reach`, `after_a_start_a_members_heads_hold_up_changes_for_two_minutes_and_then_only_flag`
+and `a_members_heads_hold_up_nothing_once_a_witness_has_named_its_own`.
 
 **The cost.** While no witness is in reach, a member that names heads and withholds them can hold up changes for two minutes after each of our starts.

@@ -57,6 +57,7 @@ mod long_gaps;
 mod long_partitions;
 mod lost_gaps;
 mod lost_settings;
+mod members_heads;
 mod merged_pasts;
 mod merging;
 mod model;

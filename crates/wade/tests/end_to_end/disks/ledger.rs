@@ -200,6 +200,31 @@ async fn the_ledger_keeps_no_text_of_a_purged_room() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: the ledger keeps a purged room's state keys")]
+async fn the_ledger_keeps_no_state_key_of_a_purged_room() {
+    let world = World::new();
+    let (mut home, peer) = tokio::join!(world.wade(), world.wade());
+    let (ada, bob) = tokio::join!(home.user("ada"), peer.user("bob"));
+    let levels = json!({ "state_default": 0 });
+    let room = bob
+        .create_room(json!({ "name": "Unlawful", "power_level_content_override": levels }))
+        .await;
+    bob.act(&room, "invite", &ada).await.ok();
+    ada.join(&room, peer.name()).await;
+    ada.put(&format!("/rooms/{room}/state/org.example.note/zqsecret"), json!({})).await.ok();
+    let file = entries_file(&home);
+    let has = |text| fs::read_to_string(&file).unwrap().contains(text);
+
+    assert!(
+        home.command("rooms").args(["purge", "--force", &room]).output().unwrap().status.success()
+    );
+    home.crash_and_restart().await;
+    eventually("the text is gone", async || (!has("Unlawful")).then_some(())).await;
+
+    assert!(!has("zqsecret"), "known issue: the ledger keeps a purged room's state keys");
+}
+
+#[tokio::test]
 async fn a_restore_undoes_nothing_that_was_done_on_an_empty_disk() {
     let world = World::on_sqlite();
     let mut server = world.wade().await;

@@ -223,6 +223,24 @@ async fn a_stricter_setting_behind_a_backlog_counts_though_the_nights_wins_in_re
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: a stale setting wins until its server has caught up")]
+async fn a_stricter_setting_behind_a_backlog_never_lifts_the_nights_denial() {
+    let mut scene = Scene::new(0).await;
+    let acl = |denied| json!({ "allow": ["*"], "deny": [denied] });
+    scene.night_falls().await;
+    scene.hub.user.set_state(&scene.room, "m.room.server_acl", acl("night.example")).await;
+    scene.morning().await;
+    let Scene { hub, home, room, .. } = &scene;
+
+    scene.put("m.room.server_acl", acl("morning.example")).await.ok();
+
+    hub.gets(room, &home.user.say(room, "That should do").await).await;
+    let is_kept =
+        hub.user.content(room, "m.room.server_acl").await.ok()["deny"][0] == "night.example";
+    assert!(is_kept, "known issue: a stale setting wins until its server has caught up");
+}
+
+#[tokio::test]
 async fn a_ban_behind_a_backlog_counts_though_it_seems_to_repeat_one_that_the_night_has_lifted() {
     let mut scene = Scene::new(0).await;
     let (mal, room) = (scene.hub.server.user("mal").await, scene.room.clone());

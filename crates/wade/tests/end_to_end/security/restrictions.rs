@@ -314,6 +314,23 @@ async fn no_route_serves_a_server_whose_ban_is_pending() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: a ban in the spool holds no server")]
+async fn a_server_is_given_nothing_while_its_ban_is_in_the_spool() {
+    let scene = Scene::new(Known::Pending).await;
+    let Scene { room, ada, carol, eve, home, open, .. } = &scene;
+    let pen = scene.dans_pen().await.citing(ada, eve.user().as_str()).await.at_depth(100_000);
+    let (ban, far_off) = (json!({ "membership": "ban" }), pen.message("Far off", open));
+    let ban = pen.event("m.room.member", Some(eve.user().as_str()), ban, far_off.id().as_str());
+    scene.dan_pushes(home, &ban).await;
+
+    let said = carol.say(room, SECRET).await;
+
+    let request = ruma::api::federation::event::get_event::v1::Request::new(said.parse().unwrap());
+    let leaks = eve.ask(home.name(), request).await.body.to_string().contains(SECRET);
+    assert!(!leaks, "known issue: a ban in the spool holds no server");
+}
+
+#[tokio::test]
 async fn a_newcomer_is_not_told_to_send_to_a_server_whose_ban_its_resident_cannot_count() {
     for known in [Known::Pending, Known::Attested] {
         let scene = Scene::new(known).await;
