@@ -9,8 +9,7 @@ use crate::{Result, View, our_join::known_state_after};
 
 impl View {
     /// Whether the room will accept `messages`, and give each whole to every member that is not [held](crate::Status::holds_server).
-    /// They are one user's,
-    /// with parents first. If this is false, only taking them in can tell.
+    /// They are one user's, with parents first. If this is false, only taking them in can tell.
     ///
     /// The room must be open, and must have counted all that they build on. So they follow no removal and
     /// no setting that the present members do not reflect.
