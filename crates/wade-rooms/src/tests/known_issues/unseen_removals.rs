@@ -39,13 +39,15 @@ fn redact(model: &mut Model, target: &OwnedEventId) {
 #[test]
 #[should_panic(expected = "known issue: an open room shows a message before its state is known")]
 fn our_user_reads_nothing_that_follows_a_ban_which_has_not_reached_us() {
-    let (mut server, mut model, _) = under_full_state();
+    let (mut server, mut model, _) = with_eve();
     model.add(member(FOUNDER, ADA, "ban"));
-    let secret = model.add(message(FOUNDER, "A secret"));
+    let next = model.add(message(FOUNDER, "Next"));
+    let secret = model.add(message(EVE, "A secret"));
 
-    server.push(&model, &secret);
-    server.wait_for(Duration::from_secs(5));
+    [&next, &secret].into_iter().for_each(|id| server.push(&model, id));
+    [5, 60].into_iter().for_each(|it| server.wait_for(Duration::from_secs(it)));
 
+    assert!(server.shown(Display::Live).contains(&secret));
     let leaks = seen_by_ada(&server).contains(&secret);
     assert!(!leaks, "known issue: an open room shows a message before its state is known");
 }
