@@ -4,4 +4,5 @@
 mod costs;
 mod leaks;
 mod losses;
+mod unseen_removals;
 mod waits;
