@@ -38,6 +38,10 @@ const QUEUES: [(Queue, u64); 5] = [
 /// The uplink counts as short for this long after a push has had to wait for it.
 const SHORT_FOR: Duration = Duration::from_secs(1);
 
+/// A transaction that gives way holds its peer's link meanwhile, for seconds on a starved server. So none to a
+/// warm peer does while more newcomers are likely, which is for this long after the last one's events.
+const MORE_NEWCOMERS_WITHIN: Duration = Duration::from_secs(10);
+
 /// About what an event or an EDU takes. The uplink counts the difference when it is sent.
 const ITEM_BYTES: usize = 800;
 
@@ -62,9 +66,10 @@ pub(super) enum Contents {
 
 impl Contents {
     /// Our own events cannot, nor a newcomer's that we carry, nor a conversation in a small room.
-    fn can_wait(&self, queue: Queue) -> bool {
+    fn can_wait(&self, queue: Queue, do_newcomers_come: bool) -> bool {
         match (self, queue) {
             (_, Queue::Failing) => true,
+            (_, Queue::Warm) if do_newcomers_come => false,
             (_, Queue::Close) | (Self::Own(_), _) => false,
             (Self::Carried(shares), _) => !shares.iter().any(Share::is_urgent),
             (Self::Edus, _) => true,
@@ -114,6 +119,7 @@ pub(super) struct Links {
     is_held: bool,
     last_held: Option<Instant>,
     loads: Vec<Clock>,
+    last_urgent: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -149,6 +155,7 @@ impl Links {
             is_held: false,
             last_held: None,
             loads: Vec::new(),
+            last_urgent: None,
         }
     }
 
@@ -203,6 +210,7 @@ impl Links {
     /// A failing peer is given up on at once, unless it is time to try it again.
     pub(super) fn carry(&mut self, now: Instant, load: Vec<(OwnedServerName, Share)>) {
         let is_urgent = load.iter().any(|(_, share)| share.is_urgent());
+        self.last_urgent = is_urgent.then_some(now).or(self.last_urgent);
         self.loads.retain(|load| load.stop_for(now..now));
         self.loads.extend(load.first().map(|(_, share)| share.clock()));
         let mut names = Vec::new();
@@ -236,6 +244,7 @@ impl Links {
             self.enqueue(now, name);
         }
         let is_short = self.last_held.is_some_and(|at| now < at + SHORT_FOR);
+        let do_newcomers_come = self.last_urgent.is_some_and(|at| now < at + MORE_NEWCOMERS_WITHIN);
         loop {
             let queue = self.next_queue(now)?;
             let name = self.queues[queue as usize].pop(now)?;
@@ -249,7 +258,7 @@ impl Links {
             }
             if let Some(contents) = peer.start(now, is_short, |room| owed(room, &name)) {
                 let (caution, bytes) = (peer.caution(now), contents.bytes(queue));
-                let can_wait = contents.can_wait(queue);
+                let can_wait = contents.can_wait(queue, do_newcomers_come);
                 return Some(Push { peer: name, contents, caution, bytes, can_wait });
             }
         }

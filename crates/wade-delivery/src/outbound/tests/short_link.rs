@@ -74,6 +74,24 @@ fn a_newcomers_events_go_before_those_that_were_waiting() {
 }
 
 #[test]
+fn a_transaction_gives_way_only_while_no_newcomers_events_are_likely_to_wait_for_its_link() {
+    let mut story = Story::new();
+    let mut gives_way = |seconds_later: u32, priority| {
+        story.now += seconds_later * SECOND;
+        story.carry(priority, peers("a", 1));
+        let Some(Effect::Send(push)) = story.machine.poll(story.now) else { panic!("no push") };
+        story.machine.handle(story.now, Input::Ended(push.peer, Taken));
+        push.can_wait
+    };
+    let loads =
+        [(0, Priority::Usual), (1, Priority::First), (4, Priority::Usual), (7, Priority::Usual)];
+    assert_eq!(
+        loads.map(|(later, priority)| gives_way(later, priority)),
+        [true, false, false, true]
+    );
+}
+
+#[test]
 fn a_cold_peer_has_its_turn_although_warm_ones_could_fill_the_link() {
     let mut story = Story::new();
     story.carry(Priority::Usual, peers("warm", 2));
