@@ -1,6 +1,10 @@
 //! Getting the chunks of a state source's snapshot into our stock, from its seeders where they can help.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{
+    pin::pin,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures_util::TryFutureExt;
@@ -46,6 +50,8 @@ pub(super) struct Download<'a> {
     heard: Mutex<Instant>,
     /// When anybody last gave us a chunk.
     advanced: Mutex<Instant>,
+    /// From the first byte of the latest chunk to its last.
+    last_flow: Mutex<Duration>,
     seeders: Mutex<Seeders>,
     pub(super) chunk_file: Arc<ChunkFile>,
 }
@@ -75,9 +81,14 @@ impl<'a> Download<'a> {
             timeout,
             heard: Instant::now().into(),
             advanced: Instant::now().into(),
+            last_flow: Mutex::default(),
             seeders,
             chunk_file,
         })
+    }
+
+    pub(super) fn last_flow(&self) -> Duration {
+        *self.last_flow.lock()
     }
 
     /// Puts the chunk in stock, and gives the keys that its events need.
@@ -181,8 +192,15 @@ impl<'a> Download<'a> {
     ) -> Result<Bytes> {
         let limits = Limits { timeout, max_bytes: MAX_JSON_BYTES as u64 };
         let transport = &self.source.clients.transport;
-        let answer = transport.send_for_bytes_reporting(server, request, limits, on_bytes).await;
-        Ok(answer.map_err(Failure::at(server))?.into_body())
+        let began = OnceLock::new();
+        let on_bytes = || {
+            began.get_or_init(Instant::now);
+            on_bytes();
+        };
+        let answer = transport.send_for_bytes_reporting(server, request, limits, &on_bytes).await;
+        let sealed = answer.map_err(Failure::at(server))?.into_body();
+        *self.last_flow.lock() = began.get().map_or(Duration::ZERO, Instant::elapsed);
+        Ok(sealed)
     }
 
     /// Checks the chunk that `server` has given, and puts it in stock. The time for that is ours.

@@ -46,7 +46,9 @@ const AWAITING_KEYS_AT_ONCE: usize = 256;
 
 /// So many chunks would take our link and our cores from the servers that come for our key after a join.
 const MANY_CHUNKS: usize = 32;
-/// The first of those are a push and two round trips behind the join.
+/// One of so many may take this many times as long as one of few, or a slow link would idle between them.
+const LONGER_AMONG_MANY: u32 = 3;
+/// The first of those servers are a push and two round trips behind the join.
 const CALLERS_COME_WITHIN: Duration = Duration::from_millis(500);
 
 /// A source must not hold the state back by giving it slowly. Its pace is judged this often, and it is
@@ -108,15 +110,16 @@ impl PeerClient {
             let _expecting = download.chunk_file.expect(wanted.iter().map(|chunk| chunk.digest));
             // A place is taken before the request, which would time out unread while it waited.
             let places = &Arc::new(Semaphore::new(AWAITING_KEYS_AT_ONCE));
-            // A busy state source's chunks are slow too, and hundreds must not then come one by one.
-            let window = &(wanted.len() < MANY_CHUNKS).then(Window::new);
+            // A busy state source's chunks are slow too, and hundreds must not then come one by one. Those
+            // are slow to begin, so of many only the time counts for which their bytes were coming.
+            let are_many = wanted.len() >= MANY_CHUNKS;
+            let window = &if are_many { Window::wide() } else { Window::narrow() };
+            let counted =
+                move |took| if are_many { download.last_flow() / LONGER_AMONG_MANY } else { took };
             let fetch = |chunk: Subtree| async move {
                 let place = places.clone().acquire_owned().await;
                 self.clients.keys.give_way_to_callers(asked).await;
-                let needs = match window {
-                    Some(window) => window.pass(download.fetch(chunk.digest)).await,
-                    None => download.fetch(chunk.digest).await,
-                };
+                let needs = window.pass(download.fetch(chunk.digest), counted).await;
                 Ok::<_, Failure>((chunk, needs?, place))
             };
             let (total, done) = (wanted.len() as u32, &AtomicU32::new(0));

@@ -19,17 +19,25 @@ pub(super) struct Window {
 }
 
 impl Window {
-    pub(super) fn new() -> Self {
+    pub(super) fn narrow() -> Self {
         Self { places: Semaphore::new(FIRST), width: FIRST.into() }
     }
 
-    /// Begins `request` once there is a place for it.
-    pub(super) async fn pass<T>(&self, request: impl Future<Output = T>) -> T {
+    pub(super) fn wide() -> Self {
+        Self { places: Semaphore::new(WIDEST), width: WIDEST.into() }
+    }
+
+    /// Begins `request` once there is a place for it. `counted` says how much of its time is held against the link.
+    pub(super) async fn pass<T>(
+        &self,
+        request: impl Future<Output = T>,
+        counted: impl FnOnce(Duration) -> Duration,
+    ) -> T {
         let place = self.places.acquire().await.expect("it is never closed");
         let began = Instant::now();
         let answer = request.await;
         let mut width = self.width.lock();
-        let next = next_width(*width, began.elapsed());
+        let next = next_width(*width, counted(began.elapsed()));
         match next.cmp(&mem::replace(&mut width, next)) {
             Ordering::Greater => self.places.add_permits(1),
             Ordering::Less => place.forget(),
