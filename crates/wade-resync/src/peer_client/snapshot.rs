@@ -48,7 +48,9 @@ const AWAITING_KEYS_AT_ONCE: usize = 256;
 const MANY_CHUNKS: usize = 32;
 /// One of so many may take this many times as long as one of few, or a slow link would idle between them.
 const LONGER_AMONG_MANY: u32 = 3;
-/// The first of those servers are a push and two round trips behind the join.
+/// The keys of so many moderators' servers are asked for before all others.
+const MODERATORS_AHEAD: usize = 64;
+/// The first callers for our key are a push and two round trips behind the join.
 const CALLERS_COME_WITHIN: Duration = Duration::from_millis(500);
 
 /// A source must not hold the state back by giving it slowly. Its pace is judged this often, and it is
@@ -77,6 +79,9 @@ impl PeerClient {
             time::sleep_until(asked + CALLERS_COME_WITHIN).await;
         }
         self.clients.keys.give_way_to_callers(asked).await;
+        // A use of power needs its key first-hand, and a notary may take long over thousands.
+        let moderators = self.room.read(|view| view.moderators_servers(MODERATORS_AHEAD)).await?;
+        self.clients.keys.ask_first_hand(moderators);
         let witnesses = Witnesses::of(&self.room).await?;
         let loading = Loading::new(self.way_in(), &manifest.redacted);
         let servers = self.room.status().destinations;

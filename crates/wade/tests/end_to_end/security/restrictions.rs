@@ -250,6 +250,35 @@ async fn no_route_serves_a_user_whose_ban_is_reported() {
     a_banned_user_reads_nothing_and_does_nothing(Known::Reported).await;
 }
 
+/// Has `peer` ask every route about each of `events`, which are in order. Gives each route's name with its whole answer.
+pub(super) async fn ask_every_route(
+    routes: &[Route],
+    (peer, dialler, server): (&Puppet, &Dialler, &Server),
+    room: &str,
+    events: &[String],
+) -> Vec<(String, String)> {
+    let body = json!({
+        "earliest_events": [], "latest_events": [events.last()], "limit": 50, "known": [events[0]], "heads": [],
+        "horizon": wade_rooms::JoinBoundary::default(), "events": events,
+    });
+    let mut answers = Vec::new();
+    for route in routes.iter().filter(|it| it.is_for_servers() && !it.is_in(PUBLIC)) {
+        for event in events.iter().filter(|_| !route.path.contains(".relay/")) {
+            let target = route.target(room, peer.user().as_str(), event);
+            let target = format!("{target}?event_id={event}&v={event}&limit=50&ver=12");
+            let body = Some(&body).filter(|_| route.method != "GET");
+            let header = x_matrix(&peer.identity, server.name(), &route.method, &target, body);
+            let (mut wire, headers) =
+                (dialler.dial(0).await.unwrap(), format!("{header}\r\nConnection: close"));
+            let body = body.map(Value::to_string).unwrap_or_default();
+            wire.request(&route.method, &target, &headers, &body).await;
+            answers
+                .push((route.name().replace("/_matrix/federation", ""), wire.read_to_end().await));
+        }
+    }
+    answers
+}
+
 /// Gives the routes that tell Eve's server the secret, once it is known to get no EDU of the room.
 async fn routes_that_tell_a_banned_server(known: Known) -> BTreeSet<String> {
     let mut scene = Scene::new(known).await;
@@ -258,34 +287,12 @@ async fn routes_that_tell_a_banned_server(known: Known) -> BTreeSet<String> {
     let Scene { routes, room, carol, eve, home, world, .. } = &scene;
 
     let last = carol.say(room, "That is all").await;
-    let (dialler, mut found, mut is_read) = (Dialler::new(world, home), BTreeSet::new(), false);
-    let body = json!({
-        "earliest_events": [], "latest_events": [last], "limit": 50, "known": [events[0]], "heads": [],
-        "horizon": wade_rooms::JoinBoundary::default(), "events": events,
-    });
-    for route in routes.iter().filter(|it| it.is_for_servers() && !it.is_in(PUBLIC)) {
-        for event in events.iter().chain([&last]).filter(|_| !route.path.contains(".relay/")) {
-            let target = route.target(room, eve.user().as_str(), event);
-            let target = format!("{target}?event_id={event}&v={event}&limit=50");
-            let body = Some(&body).filter(|_| route.method != "GET");
-            let header = x_matrix(&eve.identity, home.name(), &route.method, &target, body);
-            let (mut wire, headers) =
-                (dialler.dial(0).await.unwrap(), format!("{header}\r\nConnection: close"));
-            wire.request(
-                &route.method,
-                &target,
-                &headers,
-                &body.map(Value::to_string).unwrap_or_default(),
-            )
-            .await;
-            let answer = wire.read_to_end().await;
-            is_read |= answer.contains("zqopen");
-            found.extend(
-                answer.contains(SECRET).then(|| route.name().replace("/_matrix/federation", "")),
-            );
-        }
-    }
-    assert!(is_read);
+    let all = [&events[..], &[last]].concat();
+    let answers =
+        ask_every_route(routes, (eve, &Dialler::new(world, home), home), room, &all).await;
+    let telling = answers.iter().filter(|(_, answer)| answer.contains(SECRET));
+    let found = telling.map(|(route, _)| route.clone()).collect();
+    assert!(answers.iter().any(|(_, answer)| answer.contains("zqopen")));
 
     // A server's EDUs are sent in order.
     let other = carol.create_public_room().await;
@@ -304,6 +311,50 @@ async fn no_route_serves_a_server_whose_ban_is_attested() {
 #[tokio::test]
 async fn no_route_serves_a_server_whose_ban_is_pending() {
     assert_eq!(routes_that_tell_a_banned_server(Known::Pending).await, [].into());
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a ban in the spool holds no server")]
+async fn a_server_is_given_nothing_while_its_ban_is_in_the_spool() {
+    let scene = Scene::new(Known::Pending).await;
+    let Scene { room, ada, carol, eve, home, open, .. } = &scene;
+    let pen = scene.dans_pen().await.citing(ada, eve.user().as_str()).await.at_depth(100_000);
+    let (ban, far_off) = (json!({ "membership": "ban" }), pen.message("Far off", open));
+    let ban = pen.event("m.room.member", Some(eve.user().as_str()), ban, far_off.id().as_str());
+    scene.dan_pushes(home, &ban).await;
+
+    let said = carol.say(room, SECRET).await;
+
+    let request = ruma::api::federation::event::get_event::v1::Request::new(said.parse().unwrap());
+    let leaks = eve.ask(home.name(), request).await.body.to_string().contains(SECRET);
+    assert!(!leaks, "known issue: a ban in the spool holds no server");
+}
+
+#[tokio::test]
+async fn a_newcomer_is_not_told_to_send_to_a_server_whose_ban_its_resident_cannot_count() {
+    for known in [Known::Pending, Known::Attested] {
+        let scene = Scene::new(known).await;
+        let Scene { room, eve, home, hub, world, open, .. } = &scene;
+        let lost = scene.dans_pen().await.message("Lost", open);
+        let banned = eve.user();
+        match known {
+            Known::Pending => {
+                let ban = scene.dans_ban(banned.as_str(), lost.id().as_str()).await;
+                scene.dan_pushes(home, &ban).await;
+            }
+            _ => scene.attest(&scene.dans_ban(banned.as_str(), open).await).await,
+        }
+        let newcomer = Puppet::new(world).await;
+
+        let welcome = newcomer.join(room, home.name()).await;
+        let request = wade_protocol::servers::Request::new(room.parse().unwrap());
+        let second = newcomer.ask(home.name(), request).await.ok();
+
+        for list in [&welcome["servers_in_room"], &second["servers"]] {
+            let has = |name: &str| list.as_array().unwrap().contains(&name.into());
+            assert!(has(hub.name()) && !has(eve.name()), "{list}");
+        }
+    }
 }
 
 #[tokio::test]

@@ -16,8 +16,8 @@ use crate::{
     KeySearch, NeededAs, Result,
     backlog::{Backlog, Since, is_closable},
     cache::ReadCache,
-    engine::base::{Levels, Part},
-    state_settings::moderators_in,
+    engine::base::Part,
+    state_settings::Moderators,
 };
 
 const FIELD: &str = "what witnesses have shown";
@@ -56,6 +56,8 @@ enum StandIns {
 struct Showing {
     events: Vec<EventHash>,
     since: Since,
+    /// When the witness last named one of them.
+    named_at: Instant,
 }
 
 /// What one witness has shown in one way. `oldest` takes no more events, so that a wait for it has an end
@@ -64,7 +66,6 @@ struct Account {
     oldest: Showing,
     latest: Option<Showing>,
     moved_at: Instant,
-    named_at: Instant,
 }
 
 #[derive(Default)]
@@ -74,8 +75,6 @@ pub(super) struct Shown {
     unusable: BTreeMap<OwnedServerName, BTreeSet<EventHash>>,
     /// The latest change to each closable setting that a witness has signed.
     settings: BTreeMap<Slot, EventHash>,
-    /// The servers with a moderator, by these levels.
-    moderators: Option<(Levels, BTreeSet<OwnedServerName>)>,
     stand_ins: StandIns,
     progress_at: Option<Instant>,
     backlog: Backlog,
@@ -88,14 +87,15 @@ type Stored = Vec<((OwnedServerName, ShownAs), Vec<EventHash>)>;
 
 impl Account {
     fn new(events: Vec<EventHash>, since: Since, now: Instant) -> Self {
-        Self { oldest: Showing { events, since }, latest: None, moved_at: now, named_at: now }
+        Self { oldest: Showing { events, since, named_at: now }, latest: None, moved_at: now }
     }
 
+    /// The events to which more are added `now`.
     fn latest(&mut self, now: Instant) -> &mut Vec<EventHash> {
-        &mut self
-            .latest
-            .get_or_insert(Showing { events: Vec::new(), since: Since::Then(now) })
-            .events
+        let empty = Showing { events: Vec::new(), since: Since::Then(now), named_at: now };
+        let latest = self.latest.get_or_insert(empty);
+        latest.named_at = now;
+        &mut latest.events
     }
 
     fn showings(&mut self) -> impl Iterator<Item = &mut Showing> {
@@ -104,11 +104,11 @@ impl Account {
 
     fn stands_still_at(&self, progress_at: Option<Instant>) -> Instant {
         let moved_at = progress_at.map_or(self.moved_at, |it| it.max(self.moved_at));
-        (moved_at + STANDSTILL).min(self.named_at + UNNAMED_WHILE_MOVING)
+        (moved_at + STANDSTILL).min(self.oldest.named_at + UNNAMED_WHILE_MOVING)
     }
 
     fn forgotten_at(&self, progress_at: Option<Instant>) -> Instant {
-        self.stands_still_at(progress_at).max(self.named_at + UNNAMED)
+        self.stands_still_at(progress_at).max(self.oldest.named_at + UNNAMED)
     }
 }
 
@@ -164,7 +164,7 @@ impl Shown {
         let key = (by.to_owned(), shown_as);
         match self.accounts.get_mut(&key) {
             Some(account) => {
-                account.named_at = now;
+                account.oldest.named_at = now;
                 self.has_changed |= mem::replace(account.latest(now), heads.clone()) != heads;
             }
             None => _ = self.accounts.insert(key, Account::new(heads, Since::Then(now), now)),
@@ -253,33 +253,35 @@ impl Tracker<'_> {
         if !is_in || self.base.join.via().iter().any(|it| it == server) {
             return Ok(is_in);
         }
+        Ok(self.moderators()?.iter().any(|user| user.server_name() == server))
+    }
+
+    fn moderators(&self) -> Result<Moderators> {
         let state = self.base.join.confirmed_state().unwrap_or(self.present.current.state());
-        let levels = self.base.levels_in(state)?;
-        if self.own.shown.moderators.as_ref().is_none_or(|(known, _)| *known != levels) {
-            let users = moderators_in(&self.base.buffer, self.base.version, state)?;
-            let servers = users.iter().map(|user| user.server_name().to_owned());
-            self.own.shown.moderators = Some((levels, servers.collect()));
-        }
-        Ok(self.own.shown.moderators.iter().any(|(_, all)| all.contains(server)))
+        self.base.moderators_in(state)
     }
 
     /// `member` is no witness, and has named its `heads`.
-    pub(super) fn hear_stand_in(&mut self, member: &ServerName, heads: Vec<EventHash>) {
+    pub(super) fn hear_stand_in(
+        &mut self,
+        member: &ServerName,
+        heads: Vec<EventHash>,
+    ) -> Result<()> {
         let (shown, now) = (&self.own.shown, self.own.now);
         let is_new = !shown.accounts.contains_key(&(member.to_owned(), ShownAs::MembersHeads));
         if shown.stand_ins == StandIns::NotNeeded
             || is_new && shown.accounts.len() >= MOST_STAND_INS
             || !self.is_member(member)
         {
-            return;
+            return Ok(());
         }
         // If all moderators are ours, no backlog has anything that a change could undo.
-        let mut moderators = self.own.shown.moderators.iter().flat_map(|(_, all)| all);
-        if moderators.any(|it| self.is_member(it))
+        if self.moderators()?.iter().any(|user| self.is_member(user.server_name()))
             && (self.own.shown.heeds_stand_ins(now) || !is_new)
         {
             self.own.shown.set_heads_as(ShownAs::MembersHeads, member, heads, now);
         }
+        Ok(())
     }
 
     pub(super) fn is_member(&self, server: &ServerName) -> bool {
@@ -334,8 +336,16 @@ impl Tracker<'_> {
             return Ok(Some(account));
         }
         self.own.shown.has_changed = true;
-        let rest = account.latest.filter(|_| !is_forgotten || shown_as == ShownAs::Pushes);
-        Ok(rest.map(|Showing { events, since }| Account::new(events, since, now)))
+        match account.latest {
+            Some(Showing { events, since, .. }) if !is_forgotten => {
+                Ok(Some(Account::new(events, since, now)))
+            }
+            // Nothing has moved, so later pushes have only what is left of their own time.
+            Some(Showing { events, since, named_at }) if shown_as == ShownAs::Pushes => {
+                self.rest_of(Account::new(events, since, named_at), shown_as)
+            }
+            _ => Ok(None),
+        }
     }
 
     /// It stops at the first event that is still awaited.
