@@ -24,14 +24,18 @@ A seeder is judged against the state source in the same spirit: twice the source
 
 The full-size state on 2 Mbit/s, while 30 events a second take about half of that. One run each, on a busy machine.
 
-| | full state | beginnings |
-|---|---|---|
-| before | 81 of 660 chunks after 295 s, when the run was ended | 13 |
-| bytes count as progress, and the race | 465 s | 1 |
+| | full state | beginnings | a message is visible everywhere: median, p99 | pulls that timed out |
+|---|---|---|---|---|
+| before | 81 of 660 chunks after 295 s, when the run was ended | 13 | | |
+| bytes count as progress, and the race | 463 s | 1 | 2.8 s, 156 s | 18 |
+| and a window that keeps a chunk's bytes to 1 s (debug build) | 375 chunks after 402 s, when the run was ended | 1 | | 0 |
+| the same with 3 s, which is kept (debug build) | 455 s | 1 | 1.9 s, 86 s | 4 |
+
+The window counts only the time from a chunk's first byte to its last, since a busy source is slow to begin. With 1 s the link idled between chunks. The link was full in the other two: it carried 110 to 115 MB.
 
 ## What is left
 
-- The heats took 70 s of that run, in which they had much of the link.
+- The heats take 70 s of such a run, and have much of the link meanwhile. Live messages are still late on it, by up to a minute and a half.
 - A hostile rival can win with a short list, which costs what a timeout did.
 - Downloads of later states, and the cross-check's lists, are not raced and keep their timer.
 - In a storm the last newcomers do not wait for chunks. In one without faults, the three that took over 60 s had all of theirs after 15 to 21 s, and were short of a core to check them.

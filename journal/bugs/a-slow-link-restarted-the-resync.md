@@ -6,7 +6,7 @@
 
 **The cause.** Twelve chunks shared the link, and timers that counted only whole chunks ended all of them. Each such failure let plain servers be asked.
 
-**The fix.** Bytes count as progress, and [a slow download is raced](../racing-slow-downloads.md).
+**The fix.** Bytes count as progress, and [a slow download is raced](../racing-slow-downloads.md). Fewer chunks are asked for at once while their bytes come slowly.
 
 **The tests.** `a_download_goes_on_for_as_long_as_bytes_come`, `a_download_that_our_link_slows_goes_on_and_loses_little_to_its_rivals`, `a_seeder_that_is_no_slower_than_the_state_source_does_not_rest`.
 

@@ -11,6 +11,8 @@ Two traced storms without faults had 250 and 665 of them, though a seeder that r
 **The fix.** The manifest has a *pass*, which is the state source's signature on the asker's name and the snapshot. A seeder that has never heard of the asker takes that. The chunks are the source's own word, and it would give them itself.
 A removal, a restriction or an ACL that the seeder knows of still wins.
 
+In the next such run, which had other changes too, the chunks came within about 15 to 22 s, and seeders gave one 403 in all.
+
 **The test.** `a_seeder_serves_whom_the_state_source_has_given_a_pass_unless_it_knows_better`.
 
 **The cost.** A signature is checked for each chunk that a seeder serves. A server that is removed just after it got its pass can fetch that snapshot from a seeder that has heard of neither its join nor its removal.
