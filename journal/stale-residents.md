@@ -3,7 +3,7 @@
 ## The problem
 
 A newcomer's users speak at once, to every server that the resident listed. If the resident lacks a server's ban, that server gets their messages. And our own user reads a message that follows their ban, if the ban has not reached us.
-Four tests in `stale_residents.rs` and `our_user_reads_nothing_that_follows_a_ban_which_has_not_reached_us` are expected to fail for that. This page argues which parts can be mended. **It awaits a second reader,** so they stay known issues.
+Four tests in `stale_residents.rs` and `our_user_reads_nothing_that_follows_a_ban_which_has_not_reached_us` are expected to fail for that. This page argues which parts can be mended. A second reader has confirmed the argument for a ban that nobody in reach knows. The rest could be mended, so those tests stay known issues.
 
 ## What is mended
 
