@@ -12,6 +12,7 @@
 | A to-device message that is nested 110 deep is lost. | Not real now. It is refused with 400 from 100 on, and one of 90 arrives, here and over federation. |
 | A leave that was sent under an ACL's denial does not come once that is lifted. | Not reproduced. It came after 3 and 4 s, with and without another member on that server. |
 | Receipts are lost when a lazy client turns eager. | Not real now, by reading only: a room that was held back is given all its receipts. |
+| The audit's `rewinds` 110103 breaks `held`. | Not real in one replay. The newcomer held those six messages stripped, and rightly refused them to two plain servers. The survey expected 503 for that and got 403, so it asked no third. It now goes by the error's code. |
 | The others | Open, as below. No fix was built for any of them, and each has a test that is expected to fail. |
 
 ## Messages under a join that was lost with its only witness
