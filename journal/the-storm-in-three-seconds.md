@@ -12,6 +12,7 @@ Each was written down before its run. Seed 107001, which brings thirty joins wit
 4. Do the new pacing, lines of their own for callers, and different lanes for the two residents shorten the tail? `storm` and `storm-named` on seed 107001, with the residents' profiles, and the old build on the same machines. When does the flag end, and which server makes messages 100 s late?
 5. Does the new pacing cost a home line anything? `home-lines` needs more quiet cores than were free, so pairs of those machines play it on both builds.
 6. What do the window, witnesses side by side and a thread for joins gain? And then the users' own thread, with live events before the resync? The same machines and seeds, for all three storms.
+7. Where do the limits lie with the window? The starved server's scenarios, `late-surprise` and `overload` each fill a machine of 8 cores, and varied fivefold on a shared one. So each machine plays one, on seeds 78001 to 78003.
 
 ## Before: `3f5e842b`
 
