@@ -59,6 +59,7 @@ const TIMED: &[&str] = &[
     "a_restored_server_signs_only_once_it_has_its_own_events",
     "a_scroll_that_waits_for_the_resident_ends_when_the_feed_brings_its_page",
     "a_send_does_not_wait_for_a_silent_peer",
+    "a_server_is_given_nothing_while_its_ban_is_in_the_spool",
     "a_silent_peer_is_given_its_ten_seconds_only_once",
     "a_user_is_out_whose_lost_resident_lived_long_enough_to_give_us_the_state",
     "a_user_whose_confirmed_join_is_set_aside_",

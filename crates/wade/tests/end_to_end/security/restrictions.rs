@@ -321,7 +321,11 @@ async fn a_server_is_given_nothing_while_its_ban_is_in_the_spool() {
     let pen = scene.dans_pen().await.citing(ada, eve.user().as_str()).await.at_depth(100_000);
     let (ban, far_off) = (json!({ "membership": "ban" }), pen.message("Far off", open));
     let ban = pen.event("m.room.member", Some(eve.user().as_str()), ban, far_off.id().as_str());
-    scene.dan_pushes(home, &ban).await;
+    // Beside an older event it looks like a queue, and stays in the spool for 5 s. Alone it would for half a second.
+    let older = pen.at_depth(50_000).message("Older", far_off.id().as_str());
+    push(&Puppet::in_place_of(&scene.world, &scene.dans), home, &[pdu(&older), pdu(&ban)])
+        .await
+        .ok();
 
     let said = carol.say(room, SECRET).await;
 
