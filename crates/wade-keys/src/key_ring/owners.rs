@@ -83,6 +83,8 @@ pub(super) struct KeyRequest {
     repeats: u32,
     /// When the request before this one failed, if it did.
     previous_failure: Option<Instant>,
+    /// Whether that one [showed the owner to be late](Owners::is_late).
+    was_late: bool,
 }
 
 impl KeyRequest {
@@ -117,6 +119,15 @@ impl KeyRequest {
                 self.previous_failure.is_some_and(is_recent)
                     || self.sent.elapsed() >= self.longest_silence()
             }
+        }
+    }
+
+    fn shows_owner_late(&self) -> bool {
+        match *self.ended.borrow() {
+            Some((_, Reach::Answered)) => false,
+            Some((at, Reach::Failed)) => at >= self.sent + SILENCE,
+            Some((_, Reach::Unknown)) => true,
+            None => self.was_late,
         }
     }
 
@@ -162,14 +173,9 @@ impl Owners {
         })
     }
 
-    /// Whether our last request to `owner` shows only that it is slow or busy, or that we are.
+    /// Whether the last of our requests to `owner` that has ended shows only that it is slow or busy, or that we are.
     pub(super) fn is_late(&self, owner: &ServerName) -> bool {
-        self.requests.lock().peek(owner).is_some_and(|last| match *last.ended.borrow() {
-            Some((_, Reach::Answered)) => false,
-            Some((at, Reach::Failed)) => at >= last.sent + SILENCE,
-            Some((_, Reach::Unknown)) => true,
-            None => last.previous_failure.is_none(),
-        })
+        self.requests.lock().peek(owner).is_some_and(KeyRequest::shows_owner_late)
     }
 
     /// Runs `request` in the background, unless another is under way or the owner is to be left in
@@ -183,6 +189,7 @@ impl Owners {
     ) -> Option<KeyRequest> {
         let mut requests = self.requests.lock();
         let (mut sent, mut repeats, mut previous_failure) = (Instant::now(), 0, None);
+        let mut was_late = false;
         if let Some(last) = requests.get(owner) {
             let Some((ended, reach)) = *last.ended.borrow() else { return Some(last.clone()) };
             let backoff = BACKOFF.nth(last.repeats);
@@ -192,6 +199,7 @@ impl Owners {
             }
             repeats = if ended.elapsed() < FORGET_AFTER { last.repeats + 1 } else { 0 };
             previous_failure = (reach == Reach::Failed).then_some(ended);
+            was_late = last.shows_owner_late();
         }
 
         let (end, ended) = watch::channel(None);
@@ -215,8 +223,23 @@ impl Owners {
             }
             end.send_replace(Some((Instant::now(), reach)));
         });
-        let request = KeyRequest { sent, ended, repeats, previous_failure };
+        let request = KeyRequest { sent, ended, repeats, previous_failure, was_late };
         requests.insert(owner.to_owned(), request.clone());
         Some(request)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_request_does_not_change_what_the_last_has_shown_of_its_owner() {
+    for (reach, is_late) in
+        [(Reach::Answered, false), (Reach::Failed, false), (Reach::Unknown, true)]
+    {
+        let (owners, owner) = (Owners::new(), ruma::server_name!("peer.example"));
+        let ask = || owners.ask(owner, Asker::Rooms, IfAskedLately::AskSoon, async move { reach });
+        ask().unwrap().ended().await;
+
+        ask();
+
+        assert_eq!(owners.is_late(owner), is_late);
     }
 }
