@@ -19,16 +19,19 @@ use wade_http::MatrixError;
 use wade_keys::{Route, Witnesses};
 use wade_protocol::delegation::{Report, Response};
 use wade_rooms::{LogIndex, Room, Status, View};
-use wade_tasks::{joined, spawn, spawn_worker};
+use wade_tasks::{joined, spawn, spawn_prompt_worker};
 
 use super::{
     ATTEMPTS, Delegates, Fate, fit_to_carry,
     job::{Job, Role},
-    quotas::{DISTRUST, QueuePlace, Quotas},
+    quotas::{DISTRUST, Quotas},
 };
 use crate::{
     inbound::Inbox,
-    outbound::load::{Payload, TIMEOUT},
+    outbound::{
+        load::{Payload, TIMEOUT},
+        order::Place,
+    },
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -70,7 +73,7 @@ impl DelegateService {
         for (job, turn) in jobs.into_iter().zip(turns.ok_or(MatrixError::limit_exceeded(DISTRUST))?)
         {
             quotas.begin(Instant::now(), origin, room.id(), job.ticket);
-            spawn_worker(
+            spawn_prompt_worker(
                 "delivery as a delegate",
                 self.clone().work(room.clone(), origin.clone(), job, turn),
             );
@@ -87,7 +90,7 @@ impl DelegateService {
         time::timeout(TIMEOUT, added).await.ok();
     }
 
-    async fn work(self, room: Room, origin: OwnedServerName, job: Job, mut turn: QueuePlace) {
+    async fn work(self, room: Room, origin: OwnedServerName, job: Job, mut turn: Place) {
         let Job { ticket, role, sender, payload, mut peers } = job;
         if sender != self.delegates.us && !room.status().destinations.contains(&sender) {
             self.delegates.room_delegates(&room, |room_delegates| {
