@@ -14,6 +14,9 @@ A whole run has both stores, the stories and the tests against other programs.
 | `cff28c8b` | CI, beside other tests at a load of up to 350 | all | 2 | A wait for Synapse, and a story that races a timer, both [below](#the-first-run-of-the-merged-fixes) |
 | `3f5e842b` | CI, on a quiet machine, in 24:37 | all | 0 | |
 | `3f5e842b` | CI, from a clean clone, in 26:54 | all | 0 | |
+| `3f5e842b` | not whole: its 250 newest tests and most with a limit of 15 s, four times on 6 crowded cores | 1,968 | 0 | |
+| `4fd0aac3`, `29ba7473` | 6 cores, each ended early for newer code | about 250 and 80 | 0 | |
+| `d4a7c428`, nearly | 6 crowded cores, ended early; and its 31 new tests, eight times | about 1,150, and 480 | 2 | A race in the server, and a test that was being mended, both [below](#the-work-on-the-storm) |
 
 ## Five that failed by chance
 
@@ -56,8 +59,16 @@ Synapse took over 2 s for each on crowded cores, and was still going on after 12
 The story `a_join_through_a_second_resident_undoes_no_kick` failed in that run too. It needs a kick to be made, and to reach the second resident, within the second after which the joiner turns there.
 The first resident's log shows a fork afterwards, so the second join had crossed the kick, which no joiner can know. The story raced a timer of the server. It now holds back the question to the second resident until that has the kick.
 
+## The work on the storm
+
+| test | cause | what was done |
+|---|---|---|
+| `an_owner_cannot_unsay_its_events…` | A new rule answers 503 and not 401 if the caller's key is merely late. It looked at the latest request for that key. If another had begun while the signature was checked, a wrong signature counted as a late key. | The last request that has ended decides: `a_later_request_does_not_change_what_the_last_has_shown_of_its_owner`. |
+| `one_question_covers_every_supplied_state…` | Its new set-up released its witness, which also ended the counting. It failed in every run. | It releases only the transactions. |
+| `a_server_is_given_nothing_while_its_ban_is_in_the_spool` | Found by reading. This expected failure needed a send and a request within the half second for which a lone event stays in the spool. With a pause of 1.5 s it failed on both stores. | An older event beside the ban keeps both there for 5 s, and the test has its own cores. It then passed with that pause. |
+
 ## What is still at risk
 
-- About a dozen tests have a limit of 15 s and share their cores, most of them in `waiting::joins` and `joining::leaving`. None has been seen to fail.
+- About a dozen tests have a limit of 15 s and share their cores, most of them in `waiting::joins` and `joining::leaving`. None has been seen to fail, and those two modules passed eight runs on crowded cores.
 - The harness gives up a wait after 120 s. Among the long tests, the longest single waits took 69 to 76 s, all for timers of the server. One more step of a back-off would fail them.
 - `sees` reads only timelines. An event that a notice of late messages cuts off is in none.
