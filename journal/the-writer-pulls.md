@@ -29,8 +29,21 @@ A test with a withheld parent shows that. The newcomer's events came in by the f
 A room is short if its writer or a page of its spool is slow, as before. The new sign is a probe that sleeps in steps of 10 ms for half a second, and adds up the steps that took over 35 ms.
 It sees a container's limit, a host that takes the cores, and async threads that are full. It runs only while the window is full or pages are large, so a room that keeps up pays nothing.
 
-Without credit the room's reach shrinks to ten generations. The shallowest event that it lacks is at most one past its heads, so that is always within reach or searched for.
+Without credit a newcomer's reach shrinks to the hundred generations of any other room. The shallowest event that it lacks is at most one past its heads, so that is always within reach or searched for.
 False depths can defeat that argument, which is why 16 other events still go in every 1.5 s.
+
+## What failed
+
+**A reach of ten generations without credit.** In `late-surprise` the forged bans, which need no credit, fill the window by themselves. With 0.9 cores, side by side, the newcomer was 108 s behind
+where the earlier build's was 55, and had up to 7,300 pending events for 1,300. Our reading is that its pages were too small to be slow, so that it stopped counting as short, took a thousand generations and searched from the far end.
+That build had others' changes too.
+
+**Counting each slow page as being behind,** as a slow batch of gossip does. That would have spared a starved room the 5% that it spends on showing messages early. No gain showed,
+and such a room stays behind for up to 30 s, in which it searches for no parent at all. So it was taken out.
+
+**A `let` in a chain of conditions took only half of its expression,** so a short room began to spool only after 2 s. We found that because a test passed with its fix taken out.
+
+**The lab stopped the server for seconds** whenever it had been slow to stop it. A stop now lasts 0.2 s at most, and the debt is carried over.
 
 ## Where we left the plan
 

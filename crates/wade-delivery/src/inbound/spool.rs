@@ -41,11 +41,9 @@ use self::feeder::Feeder;
 /// An event is near the heads if it is at most this many generations past them. That is a few seconds
 /// of the busiest room, which is more than live events overtake each other by.
 const NEAR: u64 = 100;
-/// The same under partial state. Most events then wait a few seconds for their senders' member events,
+/// The same under partial state, with credit. Most events then wait a few seconds for their senders' member events,
 /// and the heads with them. If the next were spooled meanwhile, they would begin that wait only afterwards.
 const NEAR_FOR_A_NEWCOMER: u64 = 10 * NEAR;
-/// The same without credit. That is enough for the oldest of what the pending events lack.
-const NEXT: u64 = NEAR / 10;
 
 /// Where depth has stopped growing, so many milliseconds count as a generation.
 const GENERATION_MS: u64 = 50;
@@ -296,11 +294,8 @@ fn has_its_parents(view: &View, event: &Pdu, earlier: &[Verified]) -> Result<boo
 
 /// The last place that is near the room's heads.
 fn reach(view: &View, has_credit: bool) -> Result<u64> {
-    let near = match view.status().state.is_partial() {
-        _ if !has_credit => NEXT,
-        true => NEAR_FOR_A_NEWCOMER,
-        false => NEAR,
-    };
+    let is_wide = has_credit && view.status().state.is_partial();
+    let near = if is_wide { NEAR_FOR_A_NEWCOMER } else { NEAR };
     let furthest = |most: u64, &head| Ok(most.max(place(&*view.event(head)?) + near));
     view.status().heads.iter().try_fold(0, furthest)
 }

@@ -429,10 +429,12 @@ impl Gaps {
         wanted: OwnedEventId,
         sources: &Sources,
     ) -> Option<Request> {
-        let search = self
-            .searches
-            .get_mut(&wanted)
-            .filter(|it| now >= it.since + MEMBERS_ONLY && it.silent_signer.is_none())?;
+        let search = self.searches.get_mut(&wanted)?;
+        if now < *search.first_turn.get_or_insert(now) + MEMBERS_ONLY
+            || search.silent_signer.is_some()
+        {
+            return None;
+        }
         self.wants_former_servers = true;
         let server = sources.former[search.last_resorts.checked_rem(sources.former.len())?].clone();
         if self.total_in_flight >= CROWD / 2

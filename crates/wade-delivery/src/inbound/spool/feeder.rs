@@ -217,7 +217,6 @@ impl Feeder {
         let (mut beyond_reach, mut due) = (FIRST_BEYOND_REACH, Instant::now());
         while self.has_more() {
             let pending = status.borrow_and_update().pending;
-            let log_end = status.borrow().log_end;
             if pending_at_refusal.is_some_and(|then| pending < then / 2) {
                 break;
             }
@@ -231,10 +230,6 @@ impl Feeder {
                     self.room.expect_next_page();
                 }
                 let rest = self.record_page(taken, took);
-                if self.room.is_short() {
-                    let rows = status.borrow().log_end.0.saturating_sub(log_end.0);
-                    self.room.record_batch(rows.min(taken as u64), took);
-                }
                 time::timeout(rest, self.room.until(|it| !it.state.is_partial())).await.ok();
                 (beyond_reach, due) = (FIRST_BEYOND_REACH, Instant::now() + TIME_TO_SEARCH);
             } else if due + self.patience() <= Instant::now() {

@@ -60,6 +60,8 @@ pub(super) struct Search {
     pub(super) is_denied_by_a_witness: bool,
     /// How many requests for the event alone have ended.
     asked_in_vain: usize,
+    /// When it first had its turn. A room that is behind may have put that off for minutes.
+    pub(super) first_turn: Option<Instant>,
     /// How often a server that has gone has been asked.
     pub(super) last_resorts: usize,
 }
@@ -84,6 +86,7 @@ impl Search {
             first_denied: None,
             is_stranded: false,
             silent_signer: None,
+            first_turn: None,
             last_resorts: 0,
         };
         // A parent may be queued behind its sender's previous transaction, and then have its own.

@@ -423,6 +423,20 @@ fn only_a_parent_beyond_the_front_of_the_spool_is_left_to_that_and_only_while_it
 }
 
 #[test]
+fn a_search_that_was_put_off_asks_the_members_before_it_has_the_former_servers_listed() {
+    let mut story = Story::in_a_big_room();
+    story.gaps.expect_lag(Some(story.now + Duration::from_mins(1)));
+    let mut effects = story.want("lacking", NeededAs::Parent, "child");
+    while effects.is_empty() {
+        effects = story.wait();
+    }
+    assert!(!story.gaps.wants_former_servers);
+
+    story.frustrate(Duration::from_mins(1), || Outcome::Refused);
+    assert!(story.gaps.wants_former_servers);
+}
+
+#[test]
 fn a_parent_is_asked_for_soon_after_a_backlog_has_been_given_up() {
     let mut story = Story::in_a_big_room();
     let start = story.now;
