@@ -12,7 +12,9 @@ use quick_cache::{
     DefaultHashBuilder, OptionsBuilder, Weighter,
     sync::{Cache, DefaultLifecycle},
 };
-use ruma::{EventId, OwnedRoomId, OwnedServerName, ServerName, events::TimelineEventType};
+use ruma::{
+    EventId, OwnedRoomId, OwnedServerName, OwnedUserId, ServerName, events::TimelineEventType,
+};
 use tokio::sync::Semaphore;
 use wade_graph::{
     Body, Digest, Event, EventHash, EventIndex, Graph, LateAuth, Node, NodeId, Pdu, RoomVersion,
@@ -29,11 +31,7 @@ use wade_store::{
 };
 
 use crate::{
-    Error, Result,
-    ancestry::known::KnownAncestors,
-    latest_rows::LatestRows,
-    state_settings::{LevelsKey, Moderators},
-    tuning::Tuning,
+    Error, Result, ancestry::known::KnownAncestors, latest_rows::LatestRows, tuning::Tuning,
     unmeasured::Unmeasured,
 };
 
@@ -55,6 +53,12 @@ const LISTS_OF_MODERATORS: usize = 32;
 /// Enough for the rooms of a whole community that is joined at once.
 const NEWLY_JOINED_ROOMS: usize = 64;
 
+/// The users who may ban, the most powerful first.
+pub(crate) type Moderators = Arc<[OwnedUserId]>;
+
+/// The create event and the power levels, each with the length of its content, which a redaction changes.
+type LevelsKey = (RoomVersion, [Option<(EventHash, usize)>; 2]);
+
 /// Their contents change only when an event gains or loses its content.
 pub(crate) struct Caches {
     events: Cache<(RoomNumber, EventIndex), Arc<Event>, BySize>,
@@ -72,7 +76,7 @@ pub(crate) struct Caches {
     pub(crate) latest_rows: LatestRows,
     /// The last state that a whole list has matched, and a secretly keyed hash of that list.
     pub(crate) last_listed: Mutex<Option<(Digest, RandomState, u64)>>,
-    pub(crate) erased_users: RwLock<BTreeSet<ruma::OwnedUserId>>,
+    pub(crate) erased_users: RwLock<BTreeSet<OwnedUserId>>,
     /// The rooms that are over their share of the disk.
     pub(crate) over_share: RwLock<BTreeMap<RoomNumber, (Growth, RateLimiter<OwnedServerName>)>>,
     /// Those that may fetch no more state and history.

@@ -2,21 +2,18 @@
 
 use std::sync::Arc;
 
-use ruma::{OwnedUserId, events::StateEventType};
-use wade_graph::{AuthEvents, Event, EventHash, Graph, RoomVersion, Slot, State};
+use ruma::events::StateEventType;
+use wade_graph::{AuthEvents, Event, Graph, Slot, State};
 
-use crate::{cache::ReadCache, restrictions::lets_anybody_join};
+use crate::{
+    cache::{Moderators, ReadCache},
+    restrictions::lets_anybody_join,
+};
 
 pub(crate) fn is_public_in<G: Graph>(graph: &G, state: State) -> Result<bool, G::Error> {
     let rules = state.event(graph, Slot::of(StateEventType::RoomJoinRules))?;
     Ok(rules.is_some_and(|rules| lets_anybody_join(&rules)))
 }
-
-/// The users who may ban, the most powerful first.
-pub(crate) type Moderators = Arc<[OwnedUserId]>;
-
-/// The create event and the power levels, each with the length of its content, which a redaction changes.
-pub(crate) type LevelsKey = (RoomVersion, [Option<(EventHash, usize)>; 2]);
 
 /// The moderators according to `state`. They are asked for with each key and each turn, and listed only once.
 pub(crate) fn moderators_in<G: Graph>(

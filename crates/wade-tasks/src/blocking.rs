@@ -16,15 +16,18 @@ use std::{
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::oneshot, task};
 
-use crate::{Priority, reserve::Reserve, spawn::Unfinished};
+use crate::{
+    Priority,
+    reserve::Reserve,
+    spawn::Unfinished,
+    work::{Work, run_whatever_happens},
+};
 
 /// How long a kept thread waits for more work.
 const KEPT_FOR: Duration = Duration::from_secs(5);
 
 /// How many of the runtime's threads [`keep_threads`] takes for good: one each for users, joins and writers.
 pub const RESERVED_THREADS: usize = 3;
-
-pub(crate) type Work = Box<dyn FnOnce() + Send>;
 
 static POOL: Mutex<Option<Arc<Pool>>> = Mutex::new(None);
 
@@ -68,11 +71,6 @@ pub fn keep_threads(runtime: Handle, count: usize) -> impl Drop {
         }
     }
     Keeping(POOL.lock().insert(Pool::new(runtime, count).into()).clone())
-}
-
-/// The panic has been reported, and the thread must not be lost.
-pub(crate) fn run_whatever_happens(work: Work) {
-    catch_unwind(AssertUnwindSafe(work)).ok();
 }
 
 struct Pool {

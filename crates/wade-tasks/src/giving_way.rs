@@ -21,7 +21,7 @@ use std::{
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::spawn::Boxed;
+use crate::work::Boxed;
 
 /// Enough to keep each async thread busy.
 const READY_AT_ONCE: usize = 8;

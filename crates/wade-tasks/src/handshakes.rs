@@ -12,7 +12,7 @@ use tokio::{
     task::{self, JoinSet},
 };
 
-use crate::spawn::{Boxed, joined};
+use crate::{spawn::joined, work::Boxed};
 
 /// So many may be under way on the caller's threads, which spares them the trips to another.
 /// Most of their time is spent waiting for the network. Each [`Side`] has its own places, so that a

@@ -23,6 +23,7 @@ mod prompt;
 mod reserve;
 mod spawn;
 mod turns;
+mod work;
 
 pub use self::{
     backoff::Backoff,

@@ -1,6 +1,6 @@
 //! Whom a piece of work is for, so that our users wait for no peer's (journal/users-go-first.md).
 
-use crate::{is_prompt, spawn::Boxed};
+use crate::{is_prompt, work::Boxed};
 
 tokio::task_local! {
     static CURRENT: Priority;

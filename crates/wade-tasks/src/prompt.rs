@@ -19,7 +19,7 @@ use tokio::{
     task::JoinHandle,
 };
 
-use crate::spawn::Boxed;
+use crate::work::Boxed;
 
 static THREAD: RwLock<Option<Runtime>> = RwLock::new(None);
 

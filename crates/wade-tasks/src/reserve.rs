@@ -8,7 +8,7 @@ use std::{collections::VecDeque, sync::Arc};
 use parking_lot::{Condvar, Mutex};
 use tokio::runtime::Handle;
 
-use crate::blocking::{Work, run_whatever_happens};
+use crate::work::{Work, run_whatever_happens};
 
 #[derive(Default)]
 pub(crate) struct Reserve {

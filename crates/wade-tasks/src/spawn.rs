@@ -3,7 +3,7 @@
 //! Each boxes its work before tokio sees it. Otherwise tokio's task machinery is compiled again for
 //! each of a thousand callers (journal/what-a-delivery-costs.md).
 
-use std::{any::Any, fmt, future, panic, pin::Pin, thread};
+use std::{any::Any, fmt, future, panic, thread};
 
 use tokio::{
     sync::SetOnce,
@@ -15,9 +15,8 @@ use tracing::Instrument;
 use crate::{
     Priority,
     prompt::{is_prompt, start_task},
+    work::Boxed,
 };
-
-pub(crate) type Boxed<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 
 static FAILED_SERVICE: SetOnce<&'static str> = SetOnce::const_new();
 

@@ -78,8 +78,8 @@ pub(crate) use self::{
 };
 use crate::{
     Horizon, Result,
-    cache::ReadCache,
-    state_settings::{Moderators, is_public_in, moderators_in},
+    cache::{Moderators, ReadCache},
+    state_settings::{is_public_in, moderators_in},
 };
 
 /// The room's events and its log, and all else that any module may change.

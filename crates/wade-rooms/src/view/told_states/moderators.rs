@@ -7,7 +7,8 @@ use wade_graph::{AuthEvents, Membership, Slot};
 
 use crate::{
     MAX_MODERATORS, Result, View,
-    state_settings::{Moderators, is_public_in, moderators_in},
+    cache::Moderators,
+    state_settings::{is_public_in, moderators_in},
 };
 
 impl View {

@@ -15,9 +15,8 @@ use super::Tracker;
 use crate::{
     KeySearch, NeededAs, Result,
     backlog::{Backlog, Since, is_closable},
-    cache::ReadCache,
+    cache::{Moderators, ReadCache},
     engine::base::Part,
-    state_settings::Moderators,
 };
 
 const FIELD: &str = "what witnesses have shown";
