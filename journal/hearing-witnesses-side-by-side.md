@@ -48,3 +48,6 @@ A later state on which two witnesses lie is corrected after five minutes, where 
 ## What is left
 
 A room that is not open still awaits a dead witness for two minutes, and every room awaits one that answers the roll call and stalls. To give either up sooner would let a false state lose its flag sooner.
+
+Among stalling peers, honest servers do differ, since each has gone without other keyless changes. In such a storm 23 states were corrected, and each correction has every witness heard again.
+Those lists now come three at a time, where all ten came at once. A peer whose digest differs is asked about 32 states in a request, where it was asked about each of a hundred by itself.

@@ -197,7 +197,10 @@ impl Hearing {
 
     /// Spares a Wade server a request for each of many states.
     async fn ask_together(&mut self, supplied: Vec<EventIndex>) -> Result<()> {
-        if self.is_small || !self.source.has_digests() || supplied.len() < 2 {
+        if !self.source.has_digests()
+            || supplied.len() < 2
+            || self.room.read(has_small_state).await?
+        {
             return Ok(());
         }
         let hashes = self.room.read(move |view| view.hashes(supplied)).await?;
@@ -212,8 +215,13 @@ impl Hearing {
 
     async fn one_by_one(&mut self) -> Result<()> {
         let supplied = self.room.read(View::events_with_supplied_state).await?;
-        for one in &supplied {
-            self.compare(one).await?;
+        for some in supplied.chunks(ASKED_TOGETHER) {
+            if self.fruitless < MAX_FRUITLESS {
+                self.ask_together(some.iter().map(|one| one.index).collect()).await?;
+            }
+            for one in some {
+                self.compare(one).await?;
+            }
         }
         Ok(())
     }

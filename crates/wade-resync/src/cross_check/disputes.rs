@@ -5,10 +5,13 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use http::StatusCode;
 use ruma::OwnedServerName;
-use tokio::time::{self, Instant};
+use tokio::{
+    sync::Semaphore,
+    time::{self, Instant},
+};
 use wade_graph::{EventIndex, Graph, Trust};
 use wade_rooms::{Dispute, Room, Status};
 use wade_tasks::spawn_worker;
@@ -18,6 +21,7 @@ use super::{
     case::BACKOFF,
     comparison::{FIRST_BYTE, TIMEOUT, has_small_state},
     driver::AWAIT_WITNESSES,
+    machine::LISTS_AT_ONCE,
 };
 use crate::{
     failure::Result,
@@ -32,8 +36,9 @@ pub(super) fn spawn(room: Room, peer_clients: PeerClients) {
     spawn_worker("disputes", follow_all(room, peer_clients));
 }
 
-/// Side by side, so that one which dawdles holds up no other.
+/// Side by side, so that one which dawdles holds up no other. Only whole lists take turns.
 async fn follow_all(room: Room, peer_clients: PeerClients) {
+    let lists = &Semaphore::new(LISTS_AT_ONCE);
     let (mut followed, mut following) = (BTreeSet::new(), FuturesUnordered::new());
     let mut status = room.watch();
     loop {
@@ -46,7 +51,7 @@ async fn follow_all(room: Room, peer_clients: PeerClients) {
             witness = another => {
                 let Some(witness) = witness.flatten() else { return };
                 followed.insert(witness.clone());
-                following.push(follow(peer_clients.source(&room, witness)));
+                following.push(follow(peer_clients.source(&room, witness), lists));
             }
             Some(witness) = following.next() => drop(followed.take(&witness)),
         }
@@ -54,7 +59,7 @@ async fn follow_all(room: Room, peer_clients: PeerClients) {
 }
 
 /// Returns its name once the `witness` has no dispute left.
-async fn follow(witness: PeerClient) -> OwnedServerName {
+async fn follow(witness: PeerClient, lists: &Semaphore) -> OwnedServerName {
     let (room, server) = (&witness.room, &witness.server);
     let (mut last_answer, mut list_due) = (Instant::now(), Instant::now());
     let mut pause = Duration::ZERO;
@@ -79,10 +84,15 @@ async fn follow(witness: PeerClient) -> OwnedServerName {
         let asks_again = !is_costly && list_due <= Instant::now();
         own.retain(|&(_, dispute)| asks_again || dispute == Dispute::Unheard);
         own.sort_by_key(|&(_, dispute)| dispute != Dispute::Unheard);
+        let turn =
+            OptionFuture::from((is_costly && !own.is_empty()).then(|| lists.acquire())).await;
+        // The cross-check may have heard it meanwhile.
+        own.retain(|&(event, _)| room.watch().borrow().disputes.get(event, server).is_some());
         let has_answered = match own.is_empty() {
             true => witness.is_up(CALL_EVERY).await,
             false => matches!(time::timeout(TIMEOUT, hear(&witness, own)).await, Ok(Ok(()))),
         };
+        drop(turn);
         if has_answered {
             last_answer = Instant::now();
             list_due = if asks_again { last_answer + pause } else { list_due };

@@ -431,6 +431,33 @@ fn two_servers_that_put_each_other_out_in_a_partition_end_with_one_state_or_flag
     assert!(bobs == adas || servers.iter().any(is_contested));
 }
 
+/// With the kick, resolution would judge Cy's join again by the new rule, and drop it.
+#[test]
+#[should_panic(expected = "known issue: a change that has lost a race flags the state for good")]
+fn a_kick_that_crosses_its_senders_ban_and_the_rooms_closing_leaves_no_flag() {
+    const CY: &str = "@cy:hub";
+    let mut model = Model::new(RoomVersion::V11, 1);
+    model.add(model.levels(FOUNDER, serde_json::json!({BOB: 50})));
+    let [.., adas_join] = [BOB, CY, ADA].map(|user| model.add(join(user)));
+    let mut server = joined_by(&model, &adas_join);
+    server.resync(&model);
+    let removal = [member(FOUNDER, BOB, "ban"), rule(FOUNDER, "invite")].map(|it| model.add(it));
+    let kick = model.add_after(member(BOB, CY, "leave"), &[adas_join], &[]);
+
+    push(&mut server, &model, &removal);
+    push(&mut server, &model, &[kick]);
+    server.merge_any_fork(&mut model);
+
+    assert_eq!(
+        server.whole(&model, server.engine.status().state.known()),
+        model[&removal[1]].after
+    );
+    assert!(
+        !is_contested(&server),
+        "known issue: a change that has lost a race flags the state for good"
+    );
+}
+
 fn is_contested(server: &Server) -> bool {
     server.engine.status().why_interim().any(|why| why == Interim::Contested)
 }
