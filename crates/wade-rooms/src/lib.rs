@@ -80,9 +80,11 @@ mod tests;
 #[path = "tests/fuzzing.rs"]
 mod tests;
 mod tuning;
+mod unmeasured;
 mod unproven;
 mod unused_nodes;
 mod view;
+mod waiting_sends;
 mod who_reads;
 mod writer;
 
@@ -124,7 +126,7 @@ pub use self::{
     prechecked::Prechecked,
     removal::Removal,
     restrictions::ReportedRemoval,
-    room::{Comparison, Derived, JoinAnswer, PolicyClient, Room, SuppliedState},
+    room::{Comparison, Derived, JoinAnswer, PolicyClient, Room, SuppliedState, WINDOW},
     rooms::Rooms,
     send_gate::SendBlock,
     skeleton::Skeleton,
