@@ -35,6 +35,21 @@ Each hearing is a task, and the machine knows which are under way. That replaces
 
 A small room still waits 30 s before it asks plain peers, since Complement's rooms are small and it fails on a request that it does not expect. Then it asks them all together.
 
+## Measured
+
+Each column is one full-size `storm` of seed 107001. Other changes came between them, but none to the cross-check.
+
+| | before | side by side |
+|---|---|---|
+| newcomers whose flag ends by its timer | 34 | 0 |
+| from full state until the flag ends | 120 s for those | 9 to 31 s |
+| from the join until it ends: half, 90%, last | the lab did not read it | 44, 59 and 65 s |
+| lists from each live plain witness | not all were reached | 50, one for each newcomer |
+
+For the first twenty newcomers the wait was the roll call's 10 s, since two of the witnesses are dead and silent. Their five lists took 9 s.
+The last thirty waited for up to 31 s. All had begun with the same two live witnesses, and shared those uplinks for 17 s while three others idled.
+So the order is now drawn by lot, which came after that run. Thirty lists take a witness's 100 Mbit/s some 23 s in any order, and only asking during the resync could hide that.
+
 ## Later states
 
 A state that is told after the flag has ended is checked by the Wade witnesses at once. If one confirms it, the plain ones could be left out. But then two liars would be enough.

@@ -216,7 +216,7 @@ impl Driver {
             self.machine.hurry();
         }
 
-        let effect = self.machine.poll(Instant::now(), &candidates);
+        let effect = self.machine.poll(Instant::now(), &with_lists_by_lot(&candidates));
         self.carry_out(effect, &candidates).await
     }
 
@@ -413,6 +413,13 @@ impl Driver {
         };
         self.room.read(date).await
     }
+}
+
+/// If all the newcomers of a storm began with the same witness, they would share its uplink while the others' idle.
+pub(super) fn with_lists_by_lot(candidates: &[Candidate]) -> Vec<Candidate> {
+    let mut all = candidates.to_vec();
+    all.sort_by_cached_key(|it| (it.is_witness() && it.is_costly).then(rand::random::<u32>));
+    all
 }
 
 /// Once for each join. A slow answer still counts, but is not awaited.

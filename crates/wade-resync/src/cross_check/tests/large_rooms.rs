@@ -3,6 +3,7 @@
 use super::*;
 use crate::cross_check::{
     case::CONFIRMED_STATES_WAIT,
+    driver::with_lists_by_lot,
     machine::{LISTS_AT_ONCE, Summons},
 };
 
@@ -155,4 +156,20 @@ fn senders_that_joined_after_us_are_not_asked_about_a_confirmed_state() {
     let mut room = Room::awaiting(later.chain([wade("mod", Vouched), wade("old", Sender)]));
 
     assert_eq!(names(&room.run(DAY, |name| !name.starts_with("later"))), ["mod", "old"]);
+}
+
+#[test]
+fn newcomers_begin_with_different_plain_witnesses_and_all_with_the_wade_ones() {
+    let mut seated = BTreeSet::new();
+    for _ in 0..200 {
+        let plain = (0..6).map(|n| costly(&format!("plain{n}")));
+        let mut room = Room::awaiting(plain.chain([wade("mod", Vouched)]));
+        room.candidates = with_lists_by_lot(&room.candidates);
+
+        let first = room.begin();
+
+        assert_eq!(who(&first)[0], "mod");
+        seated.extend(first[1..].iter().map(|it| it.who.server.clone()));
+    }
+    assert_eq!(seated.len(), 6);
 }
