@@ -42,6 +42,9 @@ const LINGER: Duration = Duration::from_secs(60);
 /// Listing the room's servers takes time in proportion to them, so it is not done at every commit.
 const SERVERS_STAY_FRESH: Duration = Duration::from_secs(1);
 
+/// In a room with more servers than this, many may be joining at once.
+const MANY_SERVERS: usize = 100;
+
 /// Once our users have left, peers serve us only what shows why, or what brings us back. So after
 /// each push we search for this long, which allows for asking for a state instead of a parent. Then
 /// the driver rests until the next push. It does not end, since its searches' back-off would end with it.
@@ -158,6 +161,7 @@ impl Driver {
             }
             let is_needed = lacks_something(&status);
             let is_new_resync = status.resync.is_some() && status.resync != self.resync;
+            self.witnesses_listed.take_if(|_| status.resync.is_some() != self.resync.is_some());
             if is_needed
                 && self.witnesses_listed.is_none_or(|it| it.elapsed() >= SERVERS_STAY_FRESH)
             {
@@ -207,6 +211,11 @@ impl Driver {
         self.witnesses_listed = Some(Instant::now());
         if let Ok(witnesses) = Witnesses::of(&self.room).await {
             self.sources.set_witnesses(witnesses.all());
+            let status = self.room.status();
+            if status.resync.is_some() && status.destinations.servers().nth(MANY_SERVERS).is_some()
+            {
+                self.sources.draw_witnesses_by_lot(|it| self.peer_clients.keys.has_met(it));
+            }
         }
     }
 

@@ -98,6 +98,15 @@ impl Sources {
         self.witnesses = servers.cloned().collect();
     }
 
+    /// For a resync, in which rank counts for nothing. The newcomers of a storm need the same states, and would all
+    /// wait for one witness's uplink. The join's `via` stays first, and those that we have not `met` may be dead.
+    pub(super) fn draw_witnesses_by_lot(&mut self, met: impl Fn(&ServerName) -> bool) {
+        self.witnesses.sort_by_cached_key(|it| {
+            let is_moderator = !self.via.contains(it);
+            is_moderator.then(|| (!met(it), met(it).then(rand::random::<u32>)))
+        });
+    }
+
     pub(super) fn witnesses(&self) -> &[OwnedServerName] {
         &self.witnesses
     }

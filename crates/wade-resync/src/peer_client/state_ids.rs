@@ -193,7 +193,9 @@ impl PeerClient {
             near.map(|near| landmark(view, near)).transpose()
         };
         let Some((landmark, base)) = self.room.read(near).await? else { return Ok(None) };
-        let request = states::Request::new(self.room.id().to_owned(), landmark, events.to_vec());
+        let (room, source, count) = (self.room.id(), &self.server, events.len());
+        tracing::debug!(%room, %source, first = %events[0], count, "asking for several states");
+        let request = states::Request::new(room.to_owned(), landmark, events.to_vec());
         let set = |ids: Vec<OwnedEventId>| ids.iter().filter_map(|id| EventHash::of(id)).collect();
         let mut accounts = Accounts::new();
         let answer = match self.send_within(request, BRIEF).await {

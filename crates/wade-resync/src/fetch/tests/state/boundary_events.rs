@@ -146,3 +146,26 @@ fn after_a_day_a_state_is_asked_for_less_often_if_it_is_denied_but_not_in_an_out
         assert_eq!(late <= early / 2, slows, "{outcome:?}: {early}, then {late}");
     }
 }
+
+#[test]
+fn newcomers_that_their_resident_denies_a_state_turn_to_different_witnesses_that_are_alive() {
+    let moderators = ["dead", "a", "b", "c"];
+    let mut asked = std::collections::BTreeSet::new();
+    for _ in 0..200 {
+        let mut story =
+            Story::joined_through(&["resident"], &[&moderators[..], &["origin"]].concat());
+        let witnesses = Vec::from_iter(["resident"].into_iter().chain(moderators).map(server));
+        story.sources.set_witnesses(witnesses.iter());
+        story.sources.draw_witnesses_by_lot(|it| it != "dead");
+        story.boundary_event("parent", "resident");
+        story.step(Input::Ended(request("parent", "resident"), Outcome::Supplied));
+        story.boundary_event("beside", "origin");
+
+        assert_eq!(story.wait(), [ask("beside", "resident")]);
+        story.step(Input::Ended(request("beside", "resident"), Outcome::Denied));
+
+        let [Effect::Ask(next)] = &story.wait()[..] else { panic!("nobody is asked") };
+        asked.insert(next.server.clone());
+    }
+    assert_eq!(asked, ["a", "b", "c"].map(server).into());
+}
