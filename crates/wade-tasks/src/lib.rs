@@ -31,7 +31,7 @@ pub use self::{
     giving_way::{Queue, give_way, is_giving_way, may_give_way},
     handshakes::{Side, shake_hands},
     priority::Priority,
-    prompt::{is_prompt, start_prompt_thread},
+    prompt::{is_prompt, start_prompt_threads},
     spawn::{
         Unfinished, failed_service, joined, promptly, spawn, spawn_common, spawn_prompt_worker,
         spawn_service, spawn_worker,

@@ -13,7 +13,7 @@ pub enum Priority {
     Common,
     /// Our users' requests.
     User,
-    /// What else runs on the [prompt thread](crate::start_prompt_thread): other servers' joins, and delegations.
+    /// What else runs on the [prompt threads](crate::start_prompt_threads): other servers' joins, and delegations.
     Join,
     /// Rooms' writers and commits, for which all of the others wait.
     Writer,

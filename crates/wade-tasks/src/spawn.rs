@@ -25,7 +25,7 @@ pub fn spawn<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) 
     start_piece(is_prompt(), Box::pin(work))
 }
 
-/// Runs `work` on the [prompt thread](crate::start_prompt_thread) from this call on, with all that it [spawns](spawn).
+/// Runs `work` on the [prompt threads](crate::start_prompt_threads) from this call on, with all that it [spawns](spawn).
 /// It ends if the result is dropped.
 pub fn promptly<T: Send + 'static>(
     work: impl Future<Output = T> + Send + 'static,
@@ -53,7 +53,7 @@ pub fn spawn_worker<T: Send + 'static>(
     start(name, Kind::Worker, Box::pin(work))
 }
 
-/// A [worker](spawn_worker) on the [prompt thread](crate::start_prompt_thread).
+/// A [worker](spawn_worker) on the [prompt threads](crate::start_prompt_threads).
 pub fn spawn_prompt_worker<T: Send + 'static>(
     name: &'static str,
     work: impl Future<Output = T> + Send + 'static,

@@ -144,7 +144,7 @@ fn run_with(settings: Settings, command: Configured) -> Result<()> {
         Configured::Serve => {
             let _keeping =
                 wade_tasks::keep_threads(runtime.handle().clone(), process::usual_threads());
-            let _prompt = wade_tasks::start_prompt_thread()?;
+            let _prompt = wade_tasks::start_prompt_threads(process::async_threads())?;
             runtime.block_on(serve::serve(settings))
         }
         Configured::Doctor(doctor) => runtime.block_on(doctor.run(&settings)),

@@ -39,7 +39,7 @@ use tower::ServiceExt;
 use wade_http::{Connections, MatrixError};
 use wade_limits::sizes;
 use wade_net::Uplink;
-use wade_tasks::{Side, give_way, may_give_way, shake_hands};
+use wade_tasks::{Side, give_way, may_give_way, shake_hands, spawn};
 
 use self::dropped::{CROWDED_OUT, SLOW_HANDSHAKE};
 
@@ -115,7 +115,7 @@ impl Listener {
                     let connection = Connection::new(remote, &budgets, router, stop);
                     let (tls, uplink) = (self.tls.clone(), self.uplink.clone());
                     let serve = connection.open(stream, tls, uplink, line.clone());
-                    connections.spawn(may_give_way(false, serve));
+                    spawn(connections.track_future(may_give_way(false, serve)));
                 }
                 // Most likely out of files, which passes as connections end.
                 Err(error) => {

@@ -37,11 +37,15 @@ pub(crate) fn runtime(has_remote_database: bool) -> io::Result<Runtime> {
     runtime::Builder::new_multi_thread()
         .on_thread_start(move || queue.use_on_this_thread())
         .event_interval(STEPS_BETWEEN_LOOKS)
-        .worker_threads(cpus.min(MAX_ASYNC_THREADS))
+        .worker_threads(async_threads())
         .max_blocking_threads(blocking_threads + wade_tasks::RESERVED_THREADS)
         .thread_keep_alive(Duration::from_secs(1))
         .enable_all()
         .build()
+}
+
+pub(crate) fn async_threads() -> usize {
+    cpus().min(MAX_ASYNC_THREADS)
 }
 
 /// How many of the blocking threads are enough, beside the reserved ones, while the server keeps up.

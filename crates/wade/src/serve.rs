@@ -134,12 +134,17 @@ async fn start_and_serve(mut settings: Settings, starting_on: &mut Option<Postgr
 
     *starting_on = None;
     let stop = CancellationToken::new();
+    let serve_clients = clients.serve(client_api, connections.clone(), stop.clone());
+    // Our users' connections do not wait behind thousands of peers', unless they share a port.
+    let serve_clients = async {
+        if peers_too { serve_clients.await } else { wade_tasks::promptly(serve_clients).await }
+    };
     let (.., outcome) = tokio::join!(
         stop.run_until_cancelled(monitor.activity.sample(&monitor.rooms)),
         stop.run_until_cancelled(announce),
         stop.run_until_cancelled(reloadable.follow(reloads, &home.storage)),
         stop.run_until_cancelled(https.renew(&home.storage.folder)),
-        clients.serve(client_api, connections.clone(), stop.clone()),
+        serve_clients,
         peers.paced_by(uplink).serve(federation_api, connections.clone(), stop.clone()),
         OptionFuture::from(metrics.map(|it| it.serve(monitor.clone(), connections, stop.clone()))),
         async {

@@ -158,8 +158,9 @@ impl Engine {
         let merge = self.judge().merge_of(&all)?;
         let is_costly = self.heads().resolve_heads_if_cheap(&merge)?.is_none();
         // Resolving them here stops the room, which one that is behind cannot afford.
-        let must_merge =
-            self.present.current.is_hopeless() && self.timeline.stalled.behind_until().is_none();
+        let is_behind =
+            self.base.pending.ready() > 0 || self.timeline.stalled.behind_until().is_some();
+        let must_merge = self.present.current.is_hopeless() && !is_behind;
         if is_costly && !must_merge || self.base.agenda.merges.is_deep_fork_arriving() {
             // A deep fork is being resolved. Meanwhile our users carry on along their own side.
             // If there are more heads than an event can cite, nothing else would resolve these.
