@@ -1,7 +1,5 @@
 //! The library, with the allocator that suits it.
 
-mod reuse;
-
 use std::process::ExitCode;
 
 use libmimalloc_sys::{
@@ -11,15 +9,11 @@ use libmimalloc_sys::{
 
 fn main() -> ExitCode {
     keep_little_freed_memory();
-    reuse::DEPTH.store(
-        std::env::var("X_DEPTH").map_or(0, |it| it.parse().unwrap_or(0)),
-        std::sync::atomic::Ordering::Relaxed,
-    );
     wade::main()
 }
 
 #[global_allocator]
-static ALLOCATOR: reuse::Reusing = reuse::Reusing;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Left alone, mimalloc gives freed memory back during some later call, and an idle server makes
 /// none: it would hold its last password hash's 19 MiB until it was next busy. Each thread would also

@@ -252,10 +252,6 @@ impl Arrivals {
             seen = common.len();
             time::timeout(wait, self.receive(&mut ahead, &mut common)).await.ok();
         }
-        static PACE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("X_PACE").map_or(0, |it| it.parse().unwrap_or(0)));
-        if ahead.is_empty() && let Some(wait) = Duration::from_millis(*PACE).checked_sub(self.last_turn.elapsed()) {
-            time::timeout(wait, self.ahead.recv_many(&mut ahead, QUEUE_LIMIT)).await.ok();
-        }
         self.last_turn = Instant::now();
         let (urgencies, common): (Vec<_>, _) = common.into_iter().unzip();
         urgencies.into_iter().for_each(|urgency| self.traffic.record(self.last_turn, urgency));
