@@ -34,3 +34,18 @@ Two newcomers with one core each joined the full-size room side by side, on a bu
 | beside it, with threads that yield throughout | 0.3, 0.4 | 2.2, 4.5 | 44, 49 | 44, 43 |
 
 **The writer's shares alone showed no gain:** the writer had too little of the core, whatever it did with that. Yielding makes messages five times less late, and full state no later.
+
+## The async threads were the longest queue
+
+With all of that, a server that had a fifth of a core still took up to 5.4 s for a send. Its log showed turns of the writer 1.2 to 2.5 s apart, and 0.4 to 1 s from the end of a turn to the answer.
+Each step of any task waited that long behind peers' connections. So the clients' listener and the writers' loops run on the [prompt threads](a-first-messages-hops.md), of which there are now as many as async ones.
+With only one, a crowd of clients would have had a single core. A port that also serves peers stays where it was.
+
+`ce08407d` and the new build ran by turns on a quiet machine, three times each. The server had a fifth of a core for 55 s of the peak. The host held up the first of the old runs.
+
+| a send, s | median | slowest |
+|---|---|---|
+| before | 5.25, 2.99, 3.22 | 15.0, 9.8, 6.7 |
+| after | 0.29, 0.22, 0.15 | 0.82, 0.95, 1.16 |
+
+Its messages from others were as late as before, and the CPU for each event [was the same](what-an-event-costs-a-room-that-is-behind.md). No crowd of clients was measured.
