@@ -1,6 +1,6 @@
 //! Whom a piece of work is for, so that our users wait for no peer's (journal/users-go-first.md).
 
-use crate::{is_prompt, spawn::Boxed};
+use crate::{is_prompt, work::Boxed};
 
 tokio::task_local! {
     static CURRENT: Priority;
@@ -13,7 +13,7 @@ pub enum Priority {
     Common,
     /// Our users' requests.
     User,
-    /// What else runs on the [prompt thread](crate::start_prompt_thread): other servers' joins, and delegations.
+    /// What else runs on the [prompt threads](crate::start_prompt_threads): other servers' joins, and delegations.
     Join,
     /// Rooms' writers and commits, for which all of the others wait.
     Writer,
