@@ -18,20 +18,22 @@ One machine cannot show this queue. With twenty founders and only four newcomers
 
 Seconds since the join was due. Each figure is the median over the fifty, and in brackets the 90th percentile.
 
-| | `4b07e467` | lines and lanes | lanes and the prompt thread |
-|---|---|---|---|
-| The join is sent | 0.32 (0.53) | 0.34 (0.66) | 0.37 (0.80) |
-| It leaves the resident | 0.65 (1.30) | 0.78 (1.56) | 0.78 (1.70) |
-| The delegates have it | 0.78 (1.69) | 0.88 (2.22) | 0.89 (1.82) |
-| Half of the peers have the key | 1.52 (2.47) | 1.79 (3.04) | 1.60 (2.37) |
-| The message leaves the newcomer | 1.25 (2.34) | 1.19 (1.73) | 1.20 (1.57) |
-| The delegates have it | 1.64 (2.66) | 2.06 (2.82) | 1.65 (2.28) |
-| Half of the peers have it | 2.15 (2.88) | 2.35 (3.61) | 1.99 (2.73) |
-| Nine in ten have | 2.75 (3.70) | 3.13 (4.73) | 2.43 (3.26) |
-| The drawn peer: median, last | 2.03, 7.56 | 2.24, 4.34 | 2.03, 3.80 |
-| Heard after over 3 s | 5 | 9 | 3 |
+| | `4b07e467` | lines and lanes | lanes and the prompt thread | and [users go first](users-go-first.md) |
+|---|---|---|---|---|
+| The join is sent | 0.32 (0.53) | 0.34 (0.66) | 0.37 (0.80) | 0.35 (0.55) |
+| It leaves the resident | 0.65 (1.30) | 0.78 (1.56) | 0.78 (1.70) | 0.66 (0.98) |
+| The delegates have it | 0.78 (1.69) | 0.88 (2.22) | 0.89 (1.82) | 0.74 (1.13) |
+| Half of the peers have the key | 1.52 (2.47) | 1.79 (3.04) | 1.60 (2.37) | 1.34 (1.99) |
+| The message leaves the newcomer | 1.25 (2.34) | 1.19 (1.73) | 1.20 (1.57) | 1.11 (1.52) |
+| The delegates have it | 1.64 (2.66) | 2.06 (2.82) | 1.65 (2.28) | 1.43 (1.91) |
+| Half of the peers have it | 2.15 (2.88) | 2.35 (3.61) | 1.99 (2.73) | 1.71 (2.24) |
+| Nine in ten have | 2.75 (3.70) | 3.13 (4.73) | 2.43 (3.26) | 2.05 (2.65) |
+| The drawn peer: median, last | 2.03, 7.56 | 2.24, 4.34 | 2.03, 3.80 | 1.74, 3.91 |
+| Heard after over 3 s | 5 | 9 | 3 | 1 |
 
-In the third run one resident got only 0.7 cores, and its reads and the loops of its writer and its delivery were not yet prompt.
+In the third run one resident got only 0.7 cores, and a join waited 0.2 to 0.5 s there for each read. The fourth had the quietest hosts, which took 7% at most.
+A fifth gave joins a queue for their reads, and ran the loops of the writers and of delivery promptly: 1.52 s at the median and 3.22 for the last, with one late.
+In a sixth [no push held a link while it gave way](bugs/a-join-waited-behind-a-push-that-gave-way.md), and users' connections were prompt too: **1.54 and 2.40 s, and none late.** Those two changes were not timed apart.
 
 Without a queue the join is sent at 0.27 s, leaves the resident at 0.5, and is with the delegates at 0.56. The rush for the key runs from 0.9 to 1.4 s, and half of the peers have heard at 1.3 s.
 
@@ -61,15 +63,22 @@ A stranger can keep that thread busy with `make_join`. Its tasks then wait their
 `storm-named` was three times as late because of the lab. All its servers were hosts of one domain, and so [one site](the-storm.md#who-carries-the-overflow): there was one reserve and no overflow, and four servers carried all fifty.
 Each now has a domain of its own, as each has an address of its own in `storm`. A real clump from one domain, or from under `co.uk`, is still that slow.
 
-With the new names, and the lines that were taken out, half of the peers heard after 3.7 s at the median and 6.4 s at the 90th percentile, against 7.7 and 10.7 s. That is over the 32 newcomers whose logs were whole.
+| | the join returns | heard: median, last | late |
+|---|---|---|---|
+| one domain, `4b07e467` | 1.56 s | 7.81, 15.3 s | 49 |
+| a domain each, with the prompt thread | 1.77 s | 3.58, 6.74 s | 42 |
+
+**So it still breaks the promise for most.** In the second run the join left its resident at 1.33 s, and the pushes began at 1.5. Half of the peers had the key at 3.4 s, and nine in ten at 4.1. The message was waiting for them from 2.3 s on.
 
 Its limit is not that of `storm`. Three discoveries follow each other: the newcomer's of its resident, the resident's of the newcomer, and each peer's of the newcomer. Each is a look-up and two connections, so the whole is 22 round trips, or 1.8 s.
-The lab's newcomer is also its own website, so its rush is 3,400 connections and about 1.7 s of CPU. Every caller's second connection waits behind all first ones.
+The lab's newcomer is also its own website, so its rush is 3,400 connections, of which it answers 1,500 to 2,500 a second. Every caller's second connection waits behind all first ones.
+Meanwhile it finds some 300 senders of what it reads, with two handshakes each. Its resync does wait. And each join holds its lane for 2 s, so a clump of twenty has too few lanes.
 
 | not built | would gain, by counting |
 |---|---|
 | The newcomer names its delegate in `make_join`, and the resident connects there while it asks the website. | 0.24 s |
-| A caller that has just asked the website goes before those that have not. | 0.35 s at the median, and nothing for the last |
+| A caller that has just asked the website goes before those that have not. | 0.3 s at the median, and nothing for the last |
+| No session ticket and no post-quantum exchange for a crowd. | a fifth of the rush, or 0.4 s |
 
 ## A delegate can still blank a message
 
@@ -79,6 +88,6 @@ Delegates make the race certain for their share, where it would be likely. With 
 
 ## What stands in the way
 
-- **A resident's first stranger** goes by the witnesses alone. Here those are three, and two are the residents. If the rest of a clump then starves those, a third of the peers hear seconds late. Only more trust in the reserves would mend that.
+- **A resident's first stranger** goes by the witnesses alone. Here those are three, and two are the residents. If the rest of a clump then starves those, their peers hear late. More trust in the reserves would mend that.
 - **The rush** takes a newcomer 0.5 s on quiet cores and up to 2 s on shared ones. Locally a caller costs 0.21 ms for its handshake and about 0.15 for the rest, with no large part.
 - **A new connection** to a starved resident still takes its first steps on the async threads.
