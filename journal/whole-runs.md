@@ -16,7 +16,7 @@ A whole run has both stores, the stories and the tests against other programs.
 | `3f5e842b` | CI, from a clean clone, in 26:54 | all | 0 | |
 | `3f5e842b` | not whole: its 250 newest tests and most with a limit of 15 s, four times on 6 crowded cores | 1,968 | 0 | |
 | `4fd0aac3`, `29ba7473` | 6 cores, each ended early for newer code | about 250 and 80 | 0 | |
-| `d4a7c428`, nearly | 6 crowded cores, ended early; and its 31 new tests, eight times | about 1,150, and 480 | 2 | A race in the server, and a test that was being mended, both [below](#the-work-on-the-storm) |
+| `132a6fb4` | 6 crowded cores, ended early; and its 31 new tests, eight times | about 1,150, and 480 | 2 | A race in the server, and a test that was being mended, both [below](#the-work-on-the-storm) |
 
 ## Five that failed by chance
 
