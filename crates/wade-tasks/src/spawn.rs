@@ -3,7 +3,7 @@
 //! Each boxes its work before tokio sees it. Otherwise tokio's task machinery is compiled again for
 //! each of a thousand callers (journal/what-a-delivery-costs.md).
 
-use std::{any::Any, fmt, future, panic, pin::Pin, thread};
+use std::{any::Any, fmt, future, panic, thread};
 
 use tokio::{
     sync::SetOnce,
@@ -15,9 +15,8 @@ use tracing::Instrument;
 use crate::{
     Priority,
     prompt::{is_prompt, start_task},
+    work::Boxed,
 };
-
-pub(crate) type Boxed<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 
 static FAILED_SERVICE: SetOnce<&'static str> = SetOnce::const_new();
 
@@ -26,7 +25,7 @@ pub fn spawn<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) 
     start_piece(is_prompt(), Box::pin(work))
 }
 
-/// Runs `work` on the [prompt thread](crate::start_prompt_thread) from this call on, with all that it [spawns](spawn).
+/// Runs `work` on the [prompt threads](crate::start_prompt_threads) from this call on, with all that it [spawns](spawn).
 /// It ends if the result is dropped.
 pub fn promptly<T: Send + 'static>(
     work: impl Future<Output = T> + Send + 'static,
@@ -54,7 +53,7 @@ pub fn spawn_worker<T: Send + 'static>(
     start(name, Kind::Worker, Box::pin(work))
 }
 
-/// A [worker](spawn_worker) on the [prompt thread](crate::start_prompt_thread).
+/// A [worker](spawn_worker) on the [prompt threads](crate::start_prompt_threads).
 pub fn spawn_prompt_worker<T: Send + 'static>(
     name: &'static str,
     work: impl Future<Output = T> + Send + 'static,
