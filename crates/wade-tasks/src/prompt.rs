@@ -52,7 +52,8 @@ pub fn is_prompt() -> bool {
 pub(crate) fn start_task<T: Send + 'static>(is_prompt: bool, work: Boxed<T>) -> JoinHandle<T> {
     match is_prompt.then(|| THREADS.read().as_ref().map(|it| it.handle().clone())).flatten() {
         Some(thread) => thread.spawn(Visitor { home: Handle::current(), work: Some(work) }),
-        None => tokio::spawn(work),
+        // A runtime that has shut down drops the work at once. Within `tokio::spawn`, that panics if it owns a runtime.
+        None => Handle::current().spawn(work),
     }
 }
 

@@ -38,7 +38,7 @@ pub fn spawn_common<T: Send + 'static>(
     work: impl Future<Output = T> + Send + 'static,
 ) -> JoinHandle<T> {
     let work: Boxed<T> = Box::pin(work);
-    tokio::spawn(work.in_current_span())
+    start_task(false, Box::pin(work.in_current_span()))
 }
 
 fn start_piece<T: Send + 'static>(is_prompt: bool, work: Boxed<T>) -> JoinHandle<T> {
@@ -144,6 +144,8 @@ impl Drop for Running {
 
 #[cfg(test)]
 mod tests {
+    use tokio::runtime::{Builder, Runtime};
+
     use super::*;
 
     #[tokio::test]
@@ -154,5 +156,25 @@ mod tests {
 
         spawn_service("delivery", async { panic!("on purpose") });
         assert_eq!(failed_service().await, "delivery");
+    }
+
+    /// A request that is dropped at the shutdown starts its rest, and may be the last to hold a pool of threads.
+    #[test]
+    fn work_that_owns_a_runtime_may_be_started_after_the_shutdown() {
+        struct Pool(Option<Runtime>);
+        impl Drop for Pool {
+            fn drop(&mut self) {
+                self.0.take().into_iter().for_each(Runtime::shutdown_background);
+            }
+        }
+        let runtime = || Builder::new_current_thread().build().unwrap();
+        let (ended, pool) = (runtime().handle().clone(), Pool(Some(runtime())));
+
+        let task = {
+            let _entered = ended.enter();
+            spawn(async { drop(pool) })
+        };
+
+        assert!(runtime().block_on(task).unwrap_err().is_cancelled());
     }
 }
