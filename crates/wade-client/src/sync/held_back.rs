@@ -5,8 +5,10 @@
 
 use std::borrow::Cow;
 
+use ruma::UserId;
+use wade_graph::Membership;
 use wade_poll::UserRoom;
-use wade_rooms::Result;
+use wade_rooms::{Result, View};
 use wade_store::{Moment, change_index::Cursor};
 
 use super::{Ask, update::has_moved};
@@ -36,6 +38,13 @@ pub(super) fn apply_holds<'a>(
         ask.to_mut().since = Some(Cursor { position, ..Cursor::default() });
     }
     Ok((ask, moment_for(&view, user, now)?))
+}
+
+/// A hold that began as the user came back stands at a moment at which they were out. To give the room as
+/// joined until then would repeat its events, since the next answer takes a client there to have had none.
+pub(super) fn is_out_at(view: &View, user: &UserId, held_at: Moment) -> Result<bool> {
+    let member = view.mark(held_at.position)?.map(|it| it.state.known_membership(view, user));
+    Ok(member.transpose()?.flatten() != Some(Membership::Join))
 }
 
 /// Takes `ask` back to the client's last lazy answer, if it has heard nothing of the room since.

@@ -45,7 +45,8 @@ impl RoomUpdate {
         extras: impl FnOnce(bool) -> Result<Extras>,
     ) -> Result<Option<Self>> {
         let user = &ask.session.user_id;
-        let (token, (ask, now)) = (ask.position(), held_back::apply_holds(ask, room, now)?);
+        let (token, present) = (ask.position(), now);
+        let (ask, now) = held_back::apply_holds(ask, room, now)?;
         let ask = &*ask;
         if let Some(view) = hidden_stay::after(room, user, token)? {
             *sent = SentInRoom::default();
@@ -66,7 +67,11 @@ impl RoomUpdate {
             (Membership::Knock, _) => Self::Knocked(preview()?),
             (Membership::Join, Source::Graph(room)) => {
                 let view = room.view();
-                let Some(joined) = Joined::of(&view, ask, record, now, ignored.clone())? else {
+                let joined = match now != present && held_back::is_out_at(&view, user, now)? {
+                    true => None,
+                    false => Joined::of(&view, ask, record, now, ignored.clone())?,
+                };
+                let Some(joined) = joined else {
                     // The room is held back, and the user's last stay in it must not seem to go on.
                     let is_gone = room::has_missed_departure(&view, ask, record)?;
                     let left = is_gone.then(|| room::left(&view, ask, record, now)).transpose()?;

@@ -5,6 +5,7 @@ mod corrections;
 mod filters;
 mod follower;
 mod gaps;
+mod held_on_return;
 mod hidden_successors;
 mod late;
 mod long_polls;
