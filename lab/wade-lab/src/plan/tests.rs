@@ -92,18 +92,22 @@ fn traffic_keeps_its_rate_and_never_bans_a_speaker() {
 }
 
 #[test]
-fn chaos_and_failover_have_every_kind_of_fault_between_them() {
+fn chaos_failover_and_starved_have_every_kind_of_fault_between_them() {
     // The complaint about an unknown kind lists the known ones, each between backticks.
     let complaint = serde_json::from_str::<Kind>(r#""?""#).unwrap_err().to_string();
     let known = complaint.split('`').skip(3).step_by(2);
     let known = known.map(|name| serde_json::from_value::<Kind>(name.into()).unwrap());
     let (replicated, ordinary): (Vec<_>, Vec<_>) =
         known.partition(|kind| kind.strikes_replicated());
+    // To starve a server tests its speed, which needs a machine that does nothing else.
+    let (starving, ordinary): (Vec<_>, Vec<_>) =
+        ordinary.into_iter().partition(|kind| matches!(kind, Kind::Starve));
     for (name, known, least) in [
         ("chaos", &ordinary, 200),
         ("chaos-short", &ordinary, ordinary.len()),
         ("failover", &replicated, 20),
         ("failover-short", &replicated, replicated.len()),
+        ("starved", &starving, 1),
     ] {
         let faults = scenario(name).faults;
         let kinds: HashSet<_> = faults.iter().map(|faults| faults.kind as usize).collect();
