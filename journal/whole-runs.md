@@ -17,6 +17,7 @@ A whole run has both stores, the stories and the tests against other programs.
 | `3f5e842b` | not whole: its 250 newest tests and most with a limit of 15 s, four times on 6 crowded cores | 1,968 | 0 | |
 | `4fd0aac3`, `29ba7473` | 6 cores, each ended early for newer code | about 250 and 80 | 0 | |
 | `132a6fb4` | 6 crowded cores, ended early; and its 31 new tests, eight times | about 1,150, and 480 | 2 | A race in the server, and a test that was being mended, both [below](#the-work-on-the-storm) |
+| `aaec3858` | CI's tests, beside builds | all | 6 | The same race three times, the seeds, and two checks that fail in every run, all [below](#the-work-on-the-storm) |
 
 ## Five that failed by chance
 
@@ -63,9 +64,12 @@ The first resident's log shows a fork afterwards, so the second join had crossed
 
 | test | cause | what was done |
 |---|---|---|
-| `an_owner_cannot_unsay_its_events…` | A new rule answers 503 and not 401 if the caller's key is merely late. It looked at the latest request for that key. If another had begun while the signature was checked, a wrong signature counted as a late key. | The last request that has ended decides: `a_later_request_does_not_change_what_the_last_has_shown_of_its_owner`. |
+| `an_owner_cannot_unsay_its_events…`, `badly_signed_nested_bodies…` | A new rule answers 503 and not 401 if the caller's key is merely late. It looked at the latest request for that key. If another had begun while the signature was checked, a wrong signature counted as a late key. | The last request that has ended decides: `a_later_request_does_not_change_what_the_last_has_shown_of_its_owner`. |
 | `one_question_covers_every_supplied_state…` | Its new set-up released its witness, which also ended the counting. It failed in every run. | It releases only the transactions. |
 | `a_server_is_given_nothing_while_its_ban_is_in_the_spool` | Found by reading. This expected failure needed a send and a request within the half second for which a lone event stays in the spool. With a pause of 1.5 s it failed on both stores. | An older event beside the ban keeps both there for 5 s, and the test has its own cores. It then passed with that pause. |
+| `no_seed_breaks_a_promise` | Five seeds [aborted at a shutdown](bugs/a-shutdown-could-abort.md). Seed 240 showed an event twice. | The abort is mended, and those five pass. |
+| `no_crate_has_a_cycle…` | New modules of two crates imported each other. | The cycles are gone. |
+| The lab's test that each kind of fault has a scenario | The new fault `starve` is in neither `chaos` nor `failover`. | It is expected in `starved`. |
 
 ## What is still at risk
 
