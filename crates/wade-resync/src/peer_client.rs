@@ -78,6 +78,8 @@ pub struct PeerClients {
     snapshots: Snapshots,
     /// A room downloads one whole state at a time from Wade servers, and one from plain servers.
     whole_states: Arc<[Turns<OwnedRoomId>; 2]>,
+    /// A room takes one witness's corrections at a time, since the next is likely to have the same.
+    pub(crate) corrections: Arc<Turns<OwnedRoomId>>,
     loading_order: LoadingOrder,
     recoveries: content_recovery::Recoveries,
     keyless_since: unusable::KeylessSince,
@@ -108,6 +110,7 @@ impl PeerClients {
             overload: Overload::default(),
             snapshots,
             whole_states: [Turns::new(1), Turns::new(1)].into(),
+            corrections: Turns::new(1).into(),
             loading_order: LoadingOrder::new(snapshot::LOADED_AT_ONCE),
             keyless_since: Default::default(),
             recoveries: content_recovery::Recoveries::new(store),

@@ -11,10 +11,11 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use http::StatusCode;
-use ruma::OwnedServerName;
+use ruma::{EventId, OwnedRoomId, OwnedServerName};
 use tokio::time::{self, Instant};
 use wade_graph::{Event, EventHash, EventIndex, Prefix, Trust};
 use wade_rooms::{CommonDescendant, Comparison, Room, SMALL_STATE, StateIds, View};
+use wade_tasks::Turns;
 
 use crate::{
     failure::{Failure, Result},
@@ -59,6 +60,9 @@ pub fn has_small_state(view: &View) -> wade_rooms::Result<bool> {
 
 pub(super) struct Hearing {
     source: PeerClient,
+    corrections: Arc<Turns<OwnedRoomId>>,
+    /// The states that it is about, less those that have been compared.
+    left: Vec<EventIndex>,
     room: Room,
     witness: OwnedServerName,
     /// What the server is named as. The room decides how far it is believed.
@@ -84,6 +88,8 @@ impl Hearing {
         let (source, until) = (means.source(room, witness.clone()), Instant::now() + TIMEOUT);
         Self {
             source,
+            corrections: means.corrections.clone(),
+            left: Vec::new(),
             room: room.clone(),
             witness,
             trust,
@@ -101,7 +107,7 @@ impl Hearing {
         supplied: &[EventIndex],
         worth_a_list: Option<BTreeSet<EventIndex>>,
     ) -> Findings {
-        self.worth_a_list = worth_a_list;
+        (self.left, self.worth_a_list) = (supplied.to_vec(), worth_a_list);
         let outcome =
             time::timeout_at(self.until, self.by_common_descendants(supplied.to_vec())).await;
         self.end(outcome.ok())
@@ -156,9 +162,10 @@ impl Hearing {
         let theirs = if is_lone || self.is_small { None } else { self.ask(&event).await? };
         let mut compared_with = None;
         for (done, one) in supplied.iter().enumerate() {
-            // At the start, and again after each correction, which may have been the last one needed.
+            // At the start, and again after anybody's correction, which may have been the last one needed.
+            let corrections = (self.findings.corrected, self.room.watch().borrow().state_epoch);
             if let Some(theirs) = &theirs
-                && compared_with.replace(self.findings.corrected) != Some(self.findings.corrected)
+                && compared_with.replace(corrections) != Some(corrections)
                 && self.agrees(&event, theirs.clone()).await?
             {
                 return self.compare_if_decisive(&supplied[done..]).await;
@@ -215,6 +222,7 @@ impl Hearing {
 
     async fn one_by_one(&mut self) -> Result<()> {
         let supplied = self.room.read(View::events_with_supplied_state).await?;
+        self.left = supplied.iter().map(|one| one.index).collect();
         for some in supplied.chunks(ASKED_TOGETHER) {
             if self.fruitless < MAX_FRUITLESS {
                 self.ask_together(some.iter().map(|one| one.index).collect()).await?;
@@ -275,6 +283,52 @@ impl Hearing {
         // What we reject now we may accept after another correction, so it is then asked again.
         let is_answered = heard == Heard::InFull && !has_rejected;
         self.findings.answered.extend(is_answered.then_some(supplied.index));
+        self.left.retain(|&it| it != supplied.index);
+        if corrected > 0 && self.trust == Trust::Vouched && self.source.has_digests() {
+            self.correct_the_rest(supplied.id()).await?;
+        }
+        Ok(())
+    }
+
+    /// What the state before `corrected` lacked, its neighbours are likely to lack too, and each correction by itself would
+    /// have the room authorized again. They are still compared one by one afterwards.
+    async fn correct_the_rest(&mut self, corrected: &EventId) -> Result<()> {
+        if self.left.len() < 2 || self.room.read(has_small_state).await? {
+            return Ok(());
+        }
+        self.room.until(|status| status.is_steady).await;
+        let (left, witness) = (self.left.clone(), self.witness.clone());
+        let may_be_told = move |view: &View| -> Result<_> {
+            let mut events = Vec::new();
+            for event in left.into_iter().map(|index| view.event(index)) {
+                let event = event?;
+                // An author could make up a state to suit its event.
+                if event.author() != Some(&witness) && view.may_tell_state(&witness, &event)? {
+                    events.push(event);
+                }
+            }
+            Ok(events)
+        };
+        let mut words = Vec::new();
+        for some in self.room.read(may_be_told).await?.chunks(ASKED_TOGETHER) {
+            // The answers are differences from the first state, which must be one that we share.
+            let ids = [corrected].into_iter().chain(some.iter().map(|it| it.id()));
+            let ids = Vec::from_iter(ids.map(EventId::to_owned));
+            let accounts = self.source.states_before(&ids).await?.unwrap_or_default();
+            for event in some {
+                if let Some(Account { ids: Some(ids), is_guess: false }) = accounts.get(event.id())
+                {
+                    words.push((event.index, ids.clone()));
+                }
+            }
+            self.told.extend(accounts);
+        }
+        let _turn = self.corrections.take(self.room.id().to_owned()).await;
+        if let states @ 1.. = self.room.correct_together(words, self.witness.clone()).await? {
+            let (room, witness) = (self.room.id(), &self.witness);
+            tracing::warn!(%room, %witness, states, "a witness has corrected further states at once");
+            self.findings.corrected += states;
+        }
         Ok(())
     }
 

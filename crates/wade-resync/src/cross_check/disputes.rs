@@ -13,18 +13,18 @@ use tokio::{
     time::{self, Instant},
 };
 use wade_graph::{EventIndex, Graph, Trust};
-use wade_rooms::{Dispute, Room, Status};
+use wade_rooms::{Dispute, Room, Status, View};
 use wade_tasks::spawn_worker;
 
 use super::{
     by_present, by_replay,
     case::BACKOFF,
-    comparison::{FIRST_BYTE, TIMEOUT, has_small_state},
+    comparison::{FIRST_BYTE, Hearing, TIMEOUT, has_small_state},
     driver::AWAIT_WITNESSES,
     machine::LISTS_AT_ONCE,
 };
 use crate::{
-    failure::Result,
+    failure::{Failure, Result},
     peer_client::{PeerClient, PeerClients},
 };
 
@@ -51,7 +51,7 @@ async fn follow_all(room: Room, peer_clients: PeerClients) {
             witness = another => {
                 let Some(witness) = witness.flatten() else { return };
                 followed.insert(witness.clone());
-                following.push(follow(peer_clients.source(&room, witness), lists));
+                following.push(follow(peer_clients.source(&room, witness), &peer_clients, lists));
             }
             Some(witness) = following.next() => drop(followed.take(&witness)),
         }
@@ -59,7 +59,7 @@ async fn follow_all(room: Room, peer_clients: PeerClients) {
 }
 
 /// Returns its name once the `witness` has no dispute left.
-async fn follow(witness: PeerClient, lists: &Semaphore) -> OwnedServerName {
+async fn follow(witness: PeerClient, clients: &PeerClients, lists: &Semaphore) -> OwnedServerName {
     let (room, server) = (&witness.room, &witness.server);
     let (mut last_answer, mut list_due) = (Instant::now(), Instant::now());
     let mut pause = Duration::ZERO;
@@ -90,7 +90,15 @@ async fn follow(witness: PeerClient, lists: &Semaphore) -> OwnedServerName {
         own.retain(|&(event, _)| room.watch().borrow().disputes.get(event, server).is_some());
         let has_answered = match own.is_empty() {
             true => witness.is_up(CALL_EVERY).await,
-            false => matches!(time::timeout(TIMEOUT, hear(&witness, own)).await, Ok(Ok(()))),
+            false => {
+                let hearing = async {
+                    if is_costly && own.len() > 1 {
+                        hear_on_a_descendant(&witness, clients, &mut own).await?;
+                    }
+                    hear(&witness, own).await
+                };
+                matches!(time::timeout(TIMEOUT, hearing).await, Ok(Ok(())))
+            }
         };
         drop(turn);
         if has_answered {
@@ -102,6 +110,38 @@ async fn follow(witness: PeerClient, lists: &Semaphore) -> OwnedServerName {
             room.let_disputes_lapse(server.clone()).await.ok();
         }
     }
+}
+
+/// Hears a plain witness on many corrected states as on new ones, by one list that stands for most. Leaves the other `disputes`.
+async fn hear_on_a_descendant(
+    witness: &PeerClient,
+    clients: &PeerClients,
+    disputes: &mut Vec<(EventIndex, Dispute)>,
+) -> Result<()> {
+    let (room, server) = (&witness.room, &witness.server);
+    let events = Vec::from_iter(disputes.iter().map(|&(event, _)| event));
+    let states = async || {
+        let events = events.clone();
+        let read = move |view: &View| -> wade_rooms::Result<Vec<_>> {
+            events.into_iter().map(|event| Ok(view.meta(event)?.supplied_state)).collect()
+        };
+        room.read(read).await
+    };
+    let before = states().await?;
+    let hearing = Hearing::new(clients, room, server.clone(), Trust::Vouched);
+    let findings = hearing.about(&events, None).await;
+    for ((&event, before), after) in events.iter().zip(before).zip(states().await?) {
+        let is_unheard = room.status().disputes.get(event, server) == Some(Dispute::Unheard);
+        if is_unheard && before == after && findings.answered.contains(&event) {
+            room.note_dispute(event, server.clone(), None, Vec::new()).await?;
+        }
+    }
+    if !findings.is_complete {
+        return Err(Failure::bad_answer(server, "it has not told its states"));
+    }
+    disputes
+        .retain(|&(event, _)| room.status().disputes.get(event, server) == Some(Dispute::Unheard));
+    Ok(())
 }
 
 /// It stops at the first state that is still disputed, since each answer may be a whole list.

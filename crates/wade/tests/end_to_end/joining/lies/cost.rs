@@ -91,3 +91,31 @@ async fn checking_an_honest_resident_costs_two_digests_and_is_not_repeated_after
     // One before the room turns full, and one after.
     assert_eq!(*answers.lock().unwrap(), [same.clone(), same]);
 }
+
+/// The join has five parents, and the hub hides one ban from the state before each.
+#[tokio::test]
+async fn a_wade_witness_corrects_all_the_states_that_lack_one_event_in_two_steps() {
+    let scene = Scene::large(Speaks::Wade).await;
+    let Scene { world, hub, honest, witness, newcomer, room, ada, bob, cleo, .. } = &scene;
+    let (member, eve) = (Puppet::new(world).await, format!("@eve:{}", hub.name()));
+    let pen = Pen::of(&member, hub, ada, room).await.at_depth(300);
+    ada.post(&format!("/rooms/{room}/ban"), json!({ "user_id": eve })).await.ok();
+    let last = ada.say(room, "Nothing to see").await;
+    cleo.sees(room, &last).await;
+    scene.falsify(scene.member_event(&eve).await, Vec::new());
+    let forks = Vec::from_iter((0..5).map(|number| pen.message(&number.to_string(), &last)));
+    for (server, user) in [(hub, ada), (honest, cleo)] {
+        push(&member, server, &Vec::from_iter(forks.iter().map(pdu))).await.ok();
+        user.sees(room, forks[4].id().as_str()).await;
+    }
+    witness.hold("state");
+    bob.join(room, hub.name()).await;
+    newcomer.logs("the room has full state").await;
+
+    witness.release();
+
+    scene.ends_right().await;
+    newcomer.logs("has corrected further states at once").await;
+    // A digest that differs may have begun a second hearing.
+    assert!(newcomer.log().matches(CORRECTED).count() <= 2);
+}

@@ -7,8 +7,8 @@ const GIVEN_UP: &str = "it goes on without the witnesses";
 
 impl Scene {
     /// Cleo moderates a room whose state is too large for its lists to count as short.
-    async fn large() -> Self {
-        let scene = Self::new(Speaks::PlainMatrix).await;
+    pub(super) async fn large(witness_speaks: Speaks) -> Self {
+        let scene = Self::new(witness_speaks).await;
         let Self { liar, witness, room, ada, cleo, .. } = &scene;
         let tools = Vec::from_iter((0..200).map(|it| format!("org.example.tool/{it}")));
         join_all(tools.iter().map(|tool| ada.set_state(room, tool, json!({})))).await;
@@ -20,7 +20,7 @@ impl Scene {
     }
 
     /// A further plain server in the room, whose user has the power `level`.
-    async fn moderator(&self, level: u8) -> (Server, Gate, User) {
+    pub(super) async fn moderator(&self, level: u8) -> (Server, Gate, User) {
         let Self { world, hub, room, ada, .. } = self;
         let (server, gate) = world.gated(Speaks::PlainMatrix).await;
         let user = server.user("mod").await;
@@ -40,7 +40,7 @@ fn is_list_at(request: &str, event: &str) -> bool {
 
 #[tokio::test]
 async fn a_witness_that_stalls_keeps_no_other_from_showing_a_hidden_ban() {
-    let scene = Scene::large().await;
+    let scene = Scene::large(Speaks::PlainMatrix).await;
     let Scene { hub, newcomer, room, ada, bob, .. } = &scene;
     let (_server, stalling, dan) = scene.moderator(90).await;
     let eve = format!("@eve:{}", hub.name());
@@ -60,7 +60,7 @@ async fn a_witness_that_stalls_keeps_no_other_from_showing_a_hidden_ban() {
 
 #[tokio::test]
 async fn a_room_that_is_not_open_hears_six_plain_witnesses_once_each_and_before_its_timer() {
-    let scene = Scene::large().await;
+    let scene = Scene::large(Speaks::PlainMatrix).await;
     let Scene { hub, witness, newcomer, room, ada, bob, cleo, .. } = &scene;
     let mut others = Vec::new();
     for _ in 0..5 {
