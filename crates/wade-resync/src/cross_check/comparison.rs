@@ -13,7 +13,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use http::StatusCode;
 use ruma::{EventId, OwnedRoomId, OwnedServerName};
 use tokio::time::{self, Instant};
-use wade_graph::{Event, EventHash, EventIndex, Prefix, Trust};
+use wade_graph::{Event, EventHash, EventIndex, Graph, Prefix, Trust};
 use wade_rooms::{CommonDescendant, Comparison, Room, SMALL_STATE, StateIds, View};
 use wade_tasks::Turns;
 
