@@ -43,9 +43,11 @@ impl Unsent {
 
     /// The to-device messages that a token with this end acknowledges, beside those of the syncs `until` then.
     pub(crate) fn received(self, until: StreamPosition) -> Received {
+        // The rest were postponed after the token's moment, so a copy may have that moment and lack the move.
+        let after_last = self.last_to_device.map(|last| last + 1);
         Received {
             until,
-            unsent_from: self.to_device_from,
+            unsent_from: self.to_device_from.or(after_last),
             imported_until: self.imported_after,
             in_lost_sync: self.lost_at.zip(self.last_to_device),
         }

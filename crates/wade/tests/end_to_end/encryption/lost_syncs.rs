@@ -36,7 +36,9 @@ async fn sync(user: &User, kind: Kind, since: Option<&str>) -> (Vec<String>, Str
 
 #[tokio::test]
 async fn a_token_that_was_lost_with_a_disk_acknowledges_just_what_came_with_it() {
-    for kind in [Kind::Classic, Kind::Sliding] {
+    // On a quiet server the token's own moment is in the backup, and only the move of the rest is lost.
+    let cases = [Kind::Classic, Kind::Sliding].map(|kind| [(kind, false), (kind, true)]);
+    for (kind, is_quiet) in cases.into_iter().flatten() {
         let world = World::on_sqlite();
         let mut server = world.wade().await;
         let (ada, bob) = (server.user("ada").await, server.user("bob").await);
@@ -45,7 +47,9 @@ async fn a_token_that_was_lost_with_a_disk_acknowledges_just_what_came_with_it()
             send(&ada, &bob, text).await;
         }
         let backup = back_up(&world, &server);
-        ada.create_public_room().await;
+        if !is_quiet {
+            ada.create_public_room().await;
+        }
         let (first, token) = sync(&bob, kind, None).await;
         assert_eq!(first, all[..100]);
 
