@@ -255,7 +255,7 @@ impl Feeder {
     }
 
     /// The room `took` so long over a page of `events`. Says how long it is to be given no more.
-    fn record_page(&self, events: usize, took: Duration) -> Duration {
+    pub(super) fn record_page(&self, events: usize, took: Duration) -> Duration {
         if events < MANY_EVENTS {
             return Duration::ZERO;
         }

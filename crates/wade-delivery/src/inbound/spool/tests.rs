@@ -172,3 +172,33 @@ async fn a_server_cannot_spool_ahead_of_the_others_faster_than_a_short_room_take
     drop(stopped);
     overtaking.await;
 }
+
+#[tokio::test]
+async fn neither_a_quick_page_nor_a_slow_commit_makes_a_room_short() {
+    let scene = Scene::new().await;
+    let (room, feeder) = (&scene.room, scene.spool.feeder(&scene.room));
+    time::pause();
+    feeder.record_page(500, Duration::from_millis(200));
+    feeder.record_page(49, Duration::from_secs(4));
+    assert!(!room.is_short());
+
+    feeder.record_page(50, Duration::from_millis(400));
+    assert!(room.is_short());
+}
+
+#[tokio::test]
+async fn a_room_counts_as_busy_for_a_while_after_a_lasting_shortage_and_not_after_a_pause() {
+    let scene = Scene::new().await;
+    time::pause();
+    for (short_for, was_busy) in [(1, false), (5, true)] {
+        for _ in 0..short_for {
+            scene.room.note_short(Instant::now(), Duration::ZERO);
+            time::advance(Duration::from_secs(1)).await;
+            scene.room.has_credit();
+        }
+        time::advance(Duration::from_secs(10)).await;
+        assert_eq!(scene.room.has_been_busy(), was_busy);
+    }
+    time::advance(Duration::from_secs(30)).await;
+    assert!(!scene.room.has_been_busy());
+}
