@@ -32,6 +32,41 @@ It sees a container's limit, a host that takes the cores, and async threads that
 Without credit a newcomer's reach shrinks to the hundred generations of any other room. The shallowest event that it lacks is at most one past its heads, so that is always within reach or searched for.
 False depths can defeat that argument, which is why 16 other events still go in every 1.5 s.
 
+## The runs
+
+On five crowded cores, with the window alone and a reach of ten generations, `starved-newcomer` (seed 78001) had between 800 and 2,500 pending events for the three minutes, where it had had 12,400.
+Its private memory was 206 MiB for 215, and it had full state after 82 s for 60. Pending events were not sampled in the runs below.
+
+Those had a quiet machine each, on seeds 78001 to 78003, which were chosen beforehand. *Before* is the server of `3f5e842b`. *Between* has the first window, with much other work of the same day.
+*After* has the window as it is, and also [serves our users on threads of their own](users-go-first.md). So no row is the window's gain alone.
+
+| `starved` | sends, p99, s | level after, s | µs for each event | peak MiB | `join` kept |
+|---|---|---|---|---|---|
+| before | 4.5, 3.9, 4.6 | 7, 11, 10 | 827, 929, 903 | 334, 356, 361 | never |
+| between | 7.1, 7.3, 7.9 | 54, 14, 9 | 1,437, 950, 878 | 414, 357, 339 | never |
+| after | 1.3, 1.2, 0.9 | 31, 20, 40 | 1,263, 1,076, 1,331 | 371, 390, 367 | three times |
+
+| `starved-newcomer` | sends, p99, s | level after, s | µs for each event | peak MiB | full state, s | `join` kept |
+|---|---|---|---|---|---|---|
+| before | 2.8, 1.7, 10.1 | 14, 11, 14 | 982, 838, 943 | 287, 290, 300 | 82, 48, 43 | twice |
+| between | 3.7, 3.3, 4.3 | 13, 8, 7 | 947, 846, 810 | 315, 279, 278 | 93, 94, 88 | never |
+| after | 2.1, 4.1, 2.1 | 11, 19, 14 | 891, 1,070, 950 | 288, 329, 304 | 104, 122, 129 | twice |
+
+| `late-surprise` | visible everywhere, p99, s | peak MiB | full state, s | `join` kept |
+|---|---|---|---|---|
+| before | 1.4, 277, 1.8 | 387, 710, 399 | 127, 414, 145 | once |
+| between | 3.5, 3.8, 2.6 | 420, 402, 424 | 142, 131, 131 | never |
+| after | 2.4, 2.2, 3.0 | 429, 450, 465 | 156, 134, 159 | never |
+
+No other promise broke in any of these.
+
+- **The window bounds pending events, and no gain in memory or CPU shows here.** Pending events were a small part of both. Its worth is in the case that runs away, as `late-surprise` did once before and in none of six runs since. That is too few runs to be sure.
+- **The sends' gain is that of the users' threads.** In the middle rows they were slower than before, and we did not find out whose change did that.
+- **With full state an event now costs a third more, and the server is level later.** That is not traced. Our guess is that sends which go out sooner share fewer transactions, of which each takes 2,400.
+- **A starved newcomer is full later,** since its events give way to the resync later and the resync's threads yield.
+- **`overload` is not mended.** On eight cores, *between* kept 57% of its throughput in 352 MiB, and was not level when it was audited (seed 78001). It broke `join`, `converge` and `order`: three clients' syncs did not add up, and one was shown two joins out of order.
+  Its other two seeds had 1.6 and 2.3 million deliveries outstanding after five minutes, and *before* had 0.9 and 1.5 million on two. Those four had no verdict when this was written. *After* has not played it.
+
 ## What failed
 
 **A reach of ten generations without credit.** In `late-surprise` the forged bans, which need no credit, fill the window by themselves. With 0.9 cores, side by side, the newcomer was 108 s behind
