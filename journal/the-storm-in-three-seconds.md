@@ -13,6 +13,7 @@ Each was written down before its run. Seed 107001, which brings thirty joins wit
 5. Does the new pacing cost a home line anything? `home-lines` needs more quiet cores than were free, so pairs of those machines play it on both builds.
 6. What do the window, witnesses side by side and a thread for joins gain? And then the users' own thread, with live events before the resync? The same machines and seeds, for all three storms.
 7. Where do the limits lie with the window? The starved server's scenarios, `late-surprise` and `overload` each fill a machine of 8 cores, and varied fivefold on a shared one. So each machine plays one, on seeds 78001 to 78003.
+8. Does the whole meet the musts, on seeds that it was not tuned to? `storm` on 112001 and 112002, and on 112003 without a notary, each after `74815e76` on the same twenty machines. Does a storm among the slow now come to rest? And do `raid`, `deep-fork` and `all-back` keep their promises, on a machine each?
 
 ## Before: `3f5e842b`
 
