@@ -23,6 +23,7 @@ const TELLING: &[&str] = &[
     "wade-client/src/encryption/keys.rs",
     "wade-client/src/reading/since.rs",
     "wade-client/src/rooms/history.rs",
+    "wade-client/src/sync/held_back.rs",
     "wade-client/src/sync/hidden_stay.rs",
     "wade-client/src/sync/presence.rs",
     "wade-client/src/sync/room.rs",
