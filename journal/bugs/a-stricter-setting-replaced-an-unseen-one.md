@@ -7,7 +7,10 @@
 **The cause.** A stricter setting does not wait, so that a raid can be stopped. But it is only stricter than the state that we have.
 
 **The fix.** The room notes on disk from which row such a setting may lie. Once the backlog is in, it looks through the rows since for another server's change that has not seen ours.
-Our user then signs the stricter of the two, or for an ACL the other's with what ours had added. That is left undone if anybody has changed the slot since, or the other's sender has lost the power.
+Our user then signs the stricter of the two, or for an ACL the other's with what ours had added. That is left undone if anybody has changed the slot since, or the other was soft-failed and is still not allowed.
+
+A tester then broke the first merge in three ways. It dropped our narrower allow list if the night had changed that list too. It took a second change after a deliberate reversal for an unseen one.
+And it passed over a change whose moderator had left since. `crossed_allow_lists_are_merged_though_the_nights_moderator_has_left` and `a_setting_that_a_moderator_has_seen_and_reversed_is_not_signed_again` show those.
 
 | also considered | why not |
 |---|---|

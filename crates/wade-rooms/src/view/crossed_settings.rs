@@ -52,9 +52,13 @@ impl View {
         let is_ours = |it: &Event| changes.ours.iter().any(|ours| ours.index == it.index);
         let mut unseen = None;
         for event in &changes.theirs {
-            if replaced_by(event)?.is_none_or(|it| !is_ours(&it)) && self.is_allowed_now(event)? {
-                unseen = Some(event);
+            if !self.has_stood(event)? {
+                continue;
+            } else if replaced_by(event)?.is_some_and(|it| is_ours(&it)) {
+                // Its sender has seen ours, and so has the sender of whatever follows it.
+                return Ok(None);
             }
+            unseen = Some(event);
         }
         let (Some(first), Some(ours), Some(unseen), Some(current)) = (
             changes.ours.first(),
@@ -86,11 +90,14 @@ impl View {
         Ok(is_news.then_some((current.index, Draft { sender, kind, state_key, content: merged })))
     }
 
-    /// A former moderator can still make a change that its own parents allow, and we must not sign that again.
-    fn is_allowed_now(&self, change: &Event) -> Result<bool> {
+    /// Whether `change` was allowed when it came, or is now. A former moderator can still make one that only its own
+    /// parents allow, and we must not sign that again.
+    fn has_stood(&self, change: &Event) -> Result<bool> {
         let Ok(slots) = change.auth_slots(self.version()) else { return Ok(false) };
         let now = AuthEvents::select(self, self.status.state, &slots, &AuthEvents::default())?;
-        Ok(!change.lacks_content() && now.check(self.version(), change).is_ok())
+        Ok(!change.lacks_content()
+            && (self.log_entry(change.index)?.is_some()
+                || now.check(self.version(), change).is_ok()))
     }
 }
 
@@ -108,8 +115,12 @@ fn merge_acls(
     }
     let (allowed, theirs_allowed) = (list_in(ours, "allow"), list_in(&theirs, "allow"));
     let was_allowed = if old.is_empty() { ["*".to_owned()].into() } else { list_in(old, "allow") };
-    if allowed != was_allowed && theirs_allowed == was_allowed {
-        theirs.extend(ours.get("allow").map(|it| ("allow".to_owned(), it.clone())));
+    let removed = &was_allowed - &allowed;
+    if !removed.is_empty() {
+        // A single server cannot be taken out of everybody.
+        let is_a_list = !was_allowed.contains("*") && !theirs_allowed.contains("*");
+        let rest = if is_a_list { &theirs_allowed - &removed } else { allowed };
+        theirs.insert("allow".to_owned(), Vec::from_iter(rest.into_iter().map(Into::into)).into());
     }
     if allows_ips(old) && !allows_ips(ours) {
         theirs.insert("allow_ip_literals".to_owned(), false.into());

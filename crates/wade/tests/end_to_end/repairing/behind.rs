@@ -241,6 +241,48 @@ async fn a_stricter_setting_behind_a_backlog_never_lifts_the_nights_denial() {
 }
 
 #[tokio::test]
+async fn crossed_allow_lists_are_merged_though_the_nights_moderator_has_left() {
+    let mut scene = Scene::new(0).await;
+    let (mo, room) = (scene.hub.server.user("mo").await, scene.room.clone());
+    mo.join(&room, scene.hub.name()).await;
+    let mut levels = scene.hub.user.content(&room, LEVELS).await.ok();
+    levels["users"][&mo.id] = 100.into();
+    scene.hub.user.set_state(&room, LEVELS, levels).await;
+    let acl = |more: &[&str]| json!({ "allow": ([&["127.*"], more].concat()) });
+    scene.hub.user.set_state(&room, "m.room.server_acl", acl(&["bad.example"])).await;
+    scene.night_falls().await;
+    mo.set_state(&room, "m.room.server_acl", acl(&["bad.example", "new.example"])).await;
+    mo.leave(&room).await;
+    scene.morning().await;
+    scene.put("m.room.server_acl", acl(&[])).await.ok();
+
+    scene.let_the_gap_fill();
+
+    let read = async || scene.hub.user.content(&room, "m.room.server_acl").await.body;
+    eventually("both count", async || (read().await == acl(&["new.example"])).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_setting_that_a_moderator_has_seen_and_reversed_is_not_signed_again() {
+    const RULES: &str = "m.room.join_rules";
+    let mut scene = Scene::new(0).await;
+    scene.night_falls().await;
+    scene.morning().await;
+    let Scene { hub, home, room, .. } = &scene;
+    hub.gets(room, &scene.put(RULES, json!({ "join_rule": "invite" })).await.text("event_id"))
+        .await;
+    hub.user.set_state(room, RULES, json!({ "join_rule": "knock" })).await;
+    hub.user.set_state(room, RULES, json!({ "join_rule": "public" })).await;
+
+    scene.let_the_gap_fill();
+
+    // The flag outlasts the backlog by seconds, and the merge begins at its end.
+    until_unflagged(&home.user, room).await;
+    converge(&home.user, &hub.user, room).await;
+    assert_eq!(home.user.content(room, RULES).await.text("join_rule"), "public");
+}
+
+#[tokio::test]
 async fn a_ban_behind_a_backlog_counts_though_it_seems_to_repeat_one_that_the_night_has_lifted() {
     let mut scene = Scene::new(0).await;
     let (mal, room) = (scene.hub.server.user("mal").await, scene.room.clone());
