@@ -17,7 +17,7 @@ A whole run has both stores, the stories and the tests against other programs.
 | `3f5e842b` | not whole: its 250 newest tests and most with a limit of 15 s, four times on 6 crowded cores | 1,968 | 0 | |
 | `4fd0aac3`, `29ba7473` | 6 cores, each ended early for newer code | about 250 and 80 | 0 | |
 | `132a6fb4` | 6 crowded cores, ended early; and its 31 new tests, eight times | about 1,150, and 480 | 2 | A race in the server, and a test that was being mended, both [below](#the-work-on-the-storm) |
-| `aaec3858` | CI's tests, beside builds | all | 6 | The same race three times, the seeds, and two checks that fail in every run, all [below](#the-work-on-the-storm) |
+| `aaec3858` | CI, beside builds, in 33:40 | all | 6 | The same race three times, the seeds, and two checks that fail in every run, all [below](#the-work-on-the-storm) |
 
 ## Five that failed by chance
 
@@ -75,4 +75,5 @@ The first resident's log shows a fork afterwards, so the second join had crossed
 
 - About a dozen tests have a limit of 15 s and share their cores, most of them in `waiting::joins` and `joining::leaving`. None has been seen to fail, and those two modules passed eight runs on crowded cores.
 - The harness gives up a wait after 120 s. Among the long tests, the longest single waits took 69 to 76 s, all for timers of the server. One more step of a back-off would fail them.
+- `a_server_is_given_nothing_while_its_ban_is_in_the_spool` and `a_restored_server_asks_again_if_a_peers_connection_breaks` race timers of 5 and 10 s, on cores of their own.
 - `sees` reads only timelines. An event that a notice of late messages cuts off is in none.
