@@ -41,7 +41,7 @@ None of these was built.
 
 ## What is left
 
-- A stricter setting goes on unless its slot is known to have changed. So it replaces a change of the night that we have not seen, until [the two are merged](bugs/a-stricter-setting-replaced-an-unseen-one.md).
+- A stricter setting goes on unless its slot is known to have changed. So it replaces a change of the night that we have not seen. [To merge the two failed](bugs/a-stricter-setting-replaced-an-unseen-one.md).
 - A client that reads the levels behind a backlog, and writes only after the gap is full, is not refused. It has been sent the new levels by then, as in any race between two moderators.
 - If no witness is in reach and a mere member gives the backlog, changes wait [only after a start](bugs/a-members-backlog-made-nothing-wait.md).
 - A member whose invented parents a witness builds on keeps us [a few seconds](bugs/a-member-held-up-changes-through-a-witness.md) behind that witness.

@@ -127,7 +127,6 @@ impl Repair {
         if !catch_up_wait.is_zero() {
             rooms.all().into_iter().for_each(|room| catch_up.after_start(room, catch_up_wait));
         }
-        rooms.all().into_iter().for_each(|room| drop(spawn(room.merge_crossed_settings())));
         spawn_service("catching up", catch_up.supervise(rooms.clone()));
         let repair = Self { claims: handle, shared: shared.clone(), rooms: rooms.clone() };
         (repair, supervise(rooms, shared, claims))

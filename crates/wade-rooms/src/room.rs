@@ -2,7 +2,6 @@
 
 mod behind;
 mod blocklist;
-mod crossed_settings;
 mod derived;
 mod disputes;
 mod joining;

@@ -34,8 +34,6 @@ pub(super) struct Behind {
     sightings: Mutex<Sightings>,
     /// How many jobs are on their way to the writer with those.
     unheard: AtomicUsize,
-    /// Shared while a setting is signed that may [cross](super::crossed_settings) another, and held alone to merge them.
-    pub(super) signing_settings: Arc<tokio::sync::RwLock<()>>,
     /// Held while the [unfinished edits](super::unfinished_edits) are changed.
     pub(super) saving_edits: tokio::sync::Mutex<()>,
 }
@@ -150,11 +148,7 @@ impl Room {
     /// It is for a request that reads the state, and then acts on that.
     pub async fn current(&self) -> Result<Self> {
         self.wait_for_backlog(self.patience()).await?;
-        Ok(self.without_waiting())
-    }
-
-    pub(super) fn without_waiting(&self) -> Self {
-        Self { request: Request { seen: None, has_waited: true }, ..self.clone() }
+        Ok(Self { request: Request { seen: None, has_waited: true }, ..self.clone() })
     }
 
     /// [`Self::current`] for a request that others could serve too.

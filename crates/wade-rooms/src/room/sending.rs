@@ -62,7 +62,6 @@ impl Room {
         blocking::check(&self.cache.store, self.id(), draft.stated_membership()).await?;
         self.check_bans(&draft.sender, draft.stated_membership()).await?;
         self.ready_for(&draft).await?;
-        let _may_cross = self.expect_crossing(&draft).await?;
         self.check_clock(&draft).await?;
         self.cache.caches.charge_disk_for(&draft);
         if self.has_policy() {

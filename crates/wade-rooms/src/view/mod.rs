@@ -2,7 +2,6 @@
 
 mod ancestry;
 mod chains;
-mod crossed_settings;
 mod disclosure;
 mod erased;
 mod excerpts;

@@ -82,12 +82,12 @@ pub(super) fn is_stricter(
         && (allows_ips(old) || !allows_ips(new))
 }
 
-pub(super) fn list_in(acl: &CanonicalJsonObject, field: &str) -> BTreeSet<String> {
+fn list_in(acl: &CanonicalJsonObject, field: &str) -> BTreeSet<String> {
     let entries = acl.get(field).and_then(|it| it.as_array()).into_iter().flatten();
     entries.filter_map(|it| it.as_str()).map(str::to_owned).collect()
 }
 
-pub(super) fn allows_ips(acl: &CanonicalJsonObject) -> bool {
+fn allows_ips(acl: &CanonicalJsonObject) -> bool {
     acl.get("allow_ip_literals") != Some(&false.into())
 }
 
