@@ -26,3 +26,5 @@ A receipt is owed to a held server too, and the task that sends missed receipts 
 **The cost.** It is counted, and not timed. Without a pending kick, ban or ACL, a push looks into one empty map. With one, a commit asks the gate about the servers whose members or removals it has changed,
 and about all that are named if it has changed a setting or a moderator.
 A ban that waits for a lost parent keeps its server from the room for good, as it does our own user, until a moderator unbans them or the sender loses the power.
+
+**What it broke.** A tester had a denial count and be lifted at once, and a plain server was pushed only the last of 30 held messages. After a kick it was pushed a blank copy of the last. Both are a known issue.
