@@ -70,7 +70,9 @@ is the machine's load average.
 - [A join runs its three waits side by side](the-joins-round-trips.md)
 - [A join is done before the room calls for our key](before-the-rush.md)
 - [A first message waits neither for a writer nor behind a crowd](being-heard.md)
+- [The steps of a join have a thread of their own](a-first-messages-hops.md)
 - [The state comes in signed chunks](the-resync.md)
+- [A slow download is raced, and not timed](racing-slow-downloads.md)
 - [A plain peer is asked for the fewest lists](fewer-lists.md)
 - [A plain join is checked without being parsed, and the resident packs ahead](what-the-state-costs.md)
 - [The states of a join's parents come before all that needs them](the-joins-parents-first.md)
@@ -88,13 +90,16 @@ is the machine's load average.
 - [One way out for events](one-way-out.md)
 - [What a server is given on a guess](giving-on-a-guess.md)
 - [Who reads follows from a state](who-reads.md)
+- [A message behind a lost parent, and a server that may have joined later](a-message-behind-a-lost-parent.md)
 - [One gate decides who reads and acts](one-gate.md)
+- [What a newcomer cannot know of a removal](stale-residents.md)
 - [One set of budgets](budgets.md)
 - [What a bound must refuse](what-a-bound-must-refuse.md)
 - [A room's share of the disk](a-rooms-share-of-the-disk.md)
 - [Fuzzing](fuzzing.md)
 - [No peer's word for a state is taken alone](cross-checking-state.md)
 - [Checking has an end](checking-has-an-end.md)
+- [Witnesses are heard side by side](hearing-witnesses-side-by-side.md)
 - [A resident that must wait refers a join to its witnesses](referring-joins.md)
 - [Which states may decide who reads](told-states.md)
 - [An old room is taken as Synapse takes it](old-rooms.md)
@@ -116,12 +121,16 @@ is the machine's load average.
 - [Many rooms: rounds fall together, and the open room resyncs first](many-rooms.md)
 - [A server that is behind must get cheaper for each event](falling-behind.md)
 - [Servers that get a fraction of their cores](starved-servers.md)
+- [The writer pulls](the-writer-pulls.md)
+- [Our users go first, then live events, then the resync](users-go-first.md)
+- [What an event costs a room that is behind, and where the memory goes](what-an-event-costs-a-room-that-is-behind.md)
 - [A busy room among senders whose keys stall](senders-that-stall.md)
 - [A storm needs more delegates than six small witnesses](the-storm.md)
 - [What the promises come to at full size](runs-at-full-size.md)
 - [The large runs of 0.2](the-large-runs-of-0.2.md)
 - [Figures of earlier commits](earlier-figures.md)
 - [Where the main job's time goes](where-the-time-goes.md)
+- [The storm in three seconds](the-storm-in-three-seconds.md)
 - [A gap of any length closes](long-gaps.md)
 - [A pushed backlog waits on disk, and is taken in order](the-spool.md)
 - [Behind a long gap, the present comes first](the-present-first.md)
@@ -174,6 +183,7 @@ is the machine's load average.
 - [Unsteady tests are found by delaying single threads](unsteady-tests.md)
 - [The lab](the-lab.md)
 - [The checker](the-checker.md)
+- [The lab times the interim flag](timing-the-interim-flag.md)
 - [The simulator](the-simulator.md)
 - [What the simulator counts as a failure](simulator-sweeps.md)
 - [Making the simulator as strict as it was](stricter-seeds.md)
@@ -186,5 +196,6 @@ is the machine's load average.
 - [The known wrong answers, and what became of each](the-wrong-answers.md)
 - [The bugs found since 5cb5c065, and what became of each](bugs-since-5cb5c065.md)
 - [The bugs that were known at 9ad26035, and which of them stay](the-closed-lists.md)
+- [The losses that were known in 0.2, and what became of each](losses-that-are-left.md)
 - [What testers found in 0.2.0](testers-of-0.2.md)
 - [The manual states the present, and each fact once](the-manual.md)
