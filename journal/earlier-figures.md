@@ -57,3 +57,19 @@ Time to speak ends at one peer that is drawn at random, so a run can pass by luc
 after 3.4 and 3.0 s on one core, and after 3.6 and 3.1 s in the restricted room.
 
 The first version, `1c9a27b`, spoke after 4.0 to 4.5 s in `lone-join`, and had full state after 264 to 291 s.
+
+## At `b41fe913`
+
+The small scenarios ran on one machine of 32 cores without AVX-512, on seeds 99501 to 99503. [The large runs](the-large-runs-of-0.2.md) has the storms.
+
+| scenario | what is measured | figure | must | goal | floor |
+|---|---|---|---|---|---|
+| `lone-join` | time to converse | 1.46, 1.33, 1.45 s | 2 s | 1.2 s | 1.07 s |
+| | time to full state | 12.6, 14.7, 13.8 s | 15 s | 11 s | 5.6 s |
+| | the newcomer's CPU until then | 21, 25, 22 s | 26 s | 18 s | 11 s |
+| | its peak private memory | 179, 178, 177 MiB | 512 MiB | 200 MiB | |
+| `storm-small` | time to converse, at worst | 1.46, 1.58, 1.39 s | 3 s | | |
+| | time to full state, at worst | 15.3, 16.2, 16.3 s | 35 s | | |
+| `mute-senders` | time to full state | 23.3, 20.7, 23.0 s | 60 s | | |
+| `among-strangers` | time to converse | **5.9, 3.4, 4.4 s** | 3 s | 2 s | |
+| | time to full state | 51, 47, 49 s | 65 s | 35 s | 31 s |

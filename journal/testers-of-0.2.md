@@ -11,9 +11,10 @@ Others then had half an hour with a group of fixes. A *find* is a script that br
 | clients and bridges | 12 | Six were in bans that redact. The others are mended: [presence](bugs/presence-reached-a-stranger-through-a-partial-room.md), [a thread's count](bugs/a-thread-counted-replies-that-crossed-a-join.md), [a browser's moderators](bugs/a-browser-got-neither-members-nor-moderators.md), and [three in following an upgrade](bugs/following-an-upgrade-had-three-holes.md). |
 | the operator's tools | 10 | Five were in the export of a whole server, [which is taken out](exporting.md). [An imported room expired](bugs/an-imported-room-expired-at-once.md), [a standby kept its old settings](bugs/a-standby-took-over-with-its-old-settings.md) in two ways, and [a move brought back rooms that were left](bugs/a-move-brought-back-rooms-that-were-left.md). An export has the text of a redacted invite by email, which authorization needs, so its page says so. |
 | the first fixes | 5 | Three were caused by a fix, wholly or in part, and two were left by one. All are mended: [a state redaction](bugs/a-redaction-stayed-if-its-sender-left-before-their-ban-came.md), [an invitee's preview](bugs/a-made-up-invite-opened-a-private-summary.md), [strangers' requests](bugs/a-stranger-asking-about-a-space-stalled-all-rooms.md), [walks of spaces](bugs/old-walks-crowded-out-new-ones.md) and [an admin's level](bugs/make-admin-gave-too-little-to-upgrade.md). |
-| [the gate](one-gate.md), and [places in history](places-in-history.md) | 8 | Five were caused by the fixes. Six are mended. A server whose ban is pending is still given later events, and is not sent the receipts that it missed. |
-| [being behind](being-behind.md) | 10 | Four were caused by the fixes. [Eight are mended](bugs/the-first-wait-for-a-backlog-had-holes.md). A member can still hold up changes through a witness, and a backlog that only a member gives makes nothing wait. |
+| [the gate](one-gate.md), and [places in history](places-in-history.md) | 8 | Five were caused by the fixes. Six are mended. A server whose ban was pending was given later events, and was not sent the receipts that it missed, which [is mended since](bugs/a-pending-ban-kept-nothing-from-its-server.md). |
+| [being behind](being-behind.md) | 10 | Four were caused by the fixes. [Eight are mended](bugs/the-first-wait-for-a-backlog-had-holes.md). A member could [hold up changes through a witness](bugs/a-member-held-up-changes-through-a-witness.md), which is mended since. A backlog that only a member gives [makes changes wait only after a start](bugs/a-members-backlog-made-nothing-wait.md). |
 | [the order of a restore](one-order-for-a-restore.md) | 10 | Seven were caused by the fixes. [All those are mended or undone](bugs/what-the-new-order-of-a-restore-broke.md). One older bug is mended, and two are known issues. |
+| the work on the storm and the window | 4 | Two were caused by a merge of crossed settings, [which is taken out](bugs/a-stricter-setting-replaced-an-unseen-one.md), and a third is the bug that it was to mend. A restore lost to-device messages, which is mended. Two lesser faults of a hold on a plain server are known issues. Forged passes, lying witnesses and floods against the prompt threads were not tried. |
 
 ## What we learned
 

@@ -65,7 +65,7 @@ No other promise broke in any of these.
 - **With full state an event now costs a third more, and the server is level later.** That is not traced. Our guess is that sends which go out sooner share fewer transactions, of which each takes 2,400.
 - **A starved newcomer is full later,** since its events give way to the resync later and the resync's threads yield.
 - **`overload` is not mended.** On eight cores, *between* kept 57% of its throughput in 352 MiB, and was not level when it was audited (seed 78001). It broke `join`, `converge` and `order`: three clients' syncs did not add up, and one was shown two joins out of order.
-  Its other two seeds had 1.6 and 2.3 million deliveries outstanding after five minutes, and *before* had 0.9 and 1.5 million on two. Those four had no verdict when this was written. *After* has not played it.
+  Its other two seeds had 1.6 and 2.3 million deliveries outstanding after five minutes, and *before* had 0.9 and 1.5 million on two. [Two of those four reached a verdict](the-storm-in-three-seconds.md#at-the-limits). *After* has not played it.
 
 ## What failed
 

@@ -1,5 +1,7 @@
 # Where the main job's time goes
 
+The later runs are in [a file of their own](the-storm-in-three-seconds.md).
+
 ## The questions
 
 Seventy servers of two cores each need more cores than one machine has, so each run of `storm` takes twenty machines of 8 cores. The questions were written down before the runs.

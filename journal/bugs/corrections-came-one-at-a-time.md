@@ -21,4 +21,4 @@ Hearing witnesses side by side did not add corrections, since the same one is ma
 
 **Cost.** One request for each 32 states after a correction.
 
-**What is left.** Each event that we lack altogether still takes two re-authorizations. Plain witnesses still correct one state at a time. These states lie before our join, so their parents have none, and they cannot be derived.
+**What is left.** The storm among the slow [still does not come to rest](../the-storm-in-three-seconds.md#among-the-slow). Each event that we lack altogether still takes two re-authorizations. Plain witnesses still correct one state at a time. These states lie before our join, so their parents have none, and they cannot be derived.
