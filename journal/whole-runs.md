@@ -18,7 +18,7 @@ A whole run has both stores, the stories and the tests against other programs.
 | `4fd0aac3`, `29ba7473` | 6 cores, each ended early for newer code | about 250 and 80 | 0 | |
 | `132a6fb4` | 6 crowded cores, ended early; and its 31 new tests, eight times | about 1,150, and 480 | 2 | A race in the server, and a test that was being mended, both [below](#the-work-on-the-storm) |
 | `aaec3858` | CI, beside builds, in 33:40 | all | 6 | The same race three times, the seeds, and two checks that fail in every run, all [below](#the-work-on-the-storm) |
-| `e9c1c55b` | CI, on a quiet machine | all | 0 | |
+| `e9c1c55b` | CI, on a quiet machine, in 26:56 | all | 0 | |
 
 ## Five that failed by chance
 
